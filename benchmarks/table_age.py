@@ -28,15 +28,15 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 import headrace as hr
-from headrace.protocol.outcome import DataFile
-from headrace.table import upkeep
-from headrace.table.actions import build_schema_string
-from headrace.table.committer import Progress, TableCommitter
+from headrace.protocol.messages.outcome import DataFile
+from headrace.table.commit.committer import Progress, TableCommitter
+from headrace.table.commit.pipelines import PipelineFingerprint
+from headrace.table.commit.preparation import PreparedTable
+from headrace.table.delta.actions import build_schema_string
+from headrace.table.delta.layout import build_data_path
+from headrace.table.delta.table_store import TableStore
 from headrace.table.index.parts import update_index
-from headrace.table.layout import build_data_path
-from headrace.table.pipelines import PipelineFingerprint
-from headrace.table.preparation import PreparedTable
-from headrace.table.table_store import TableStore
+from headrace.table.maintenance import upkeep
 from headrace.table.writing.bundles import build_bundle
 
 INPUTS_PER_FILE = 50_000

@@ -25,14 +25,14 @@ import polars
 import pyarrow as pa
 from deltalake import DeltaTable
 
-from headrace.protocol.outcome import DataFile
-from headrace.table.actions import build_schema_string
-from headrace.table.committer import Progress, TableCommitter
-from headrace.table.compaction import compact_table
-from headrace.table.layout import build_data_path
-from headrace.table.lookup import read_outputs
-from headrace.table.pipelines import PipelineFingerprint
-from headrace.table.preparation import PreparedTable
+from headrace.protocol.messages.outcome import DataFile
+from headrace.table.commit.committer import Progress, TableCommitter
+from headrace.table.commit.pipelines import PipelineFingerprint
+from headrace.table.commit.preparation import PreparedTable
+from headrace.table.delta.actions import build_schema_string
+from headrace.table.delta.layout import build_data_path
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.reading.lookup import read_outputs
 from headrace.table.writing.bundles import build_bundle
 from headrace.table.writing.data_file import open_parquet_writer
 

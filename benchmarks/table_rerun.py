@@ -18,7 +18,7 @@ import pyarrow.parquet as pq
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.table.verification import verify_table
+from headrace.table.maintenance.verification import verify_table
 
 CHANGED_SHARE = 0.001
 

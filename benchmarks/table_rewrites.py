@@ -26,8 +26,8 @@ import pyarrow.parquet as pq
 
 import headrace as hr
 from headrace.storage.store import open_store
-from headrace.table.delta_log import FILE_COLUMNS, DeltaLog, load_snapshot
-from headrace.table.table_store import TableStore
+from headrace.table.delta.delta_log import FILE_COLUMNS, DeltaLog, load_snapshot
+from headrace.table.delta.table_store import TableStore
 
 ROW_COUNT = 100
 STEPS = ["create", "change", "delete", "compact", "change", "reprocess", "widen"]

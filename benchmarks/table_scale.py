@@ -21,12 +21,12 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
-from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids
-from headrace.table.actions import build_schema_string
-from headrace.table.committer import Progress, TableCommitter
-from headrace.table.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY, build_data_path
-from headrace.table.pipelines import PipelineFingerprint
-from headrace.table.preparation import PreparedTable
+from headrace.protocol.messages.outcome import Bundle, DataFile, pack_input_ids
+from headrace.table.commit.committer import Progress, TableCommitter
+from headrace.table.commit.pipelines import PipelineFingerprint
+from headrace.table.commit.preparation import PreparedTable
+from headrace.table.delta.actions import build_schema_string
+from headrace.table.delta.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY, build_data_path
 
 FILES_PER_COMMIT = 5
 INPUTS_PER_FILE = 94

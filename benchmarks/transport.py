@@ -16,9 +16,9 @@ from concurrent.futures import ProcessPoolExecutor
 import psutil
 import uvloop
 
-from headrace.protocol.security import Security
-from headrace.protocol.tls import get_tls_context
-from headrace.protocol.transport import Connection, connect, listen
+from headrace.protocol.transport.endpoints import Connection, connect, listen
+from headrace.protocol.transport.security import Security
+from headrace.protocol.transport.tls import get_tls_context
 from headrace.units import KIB, MIB
 
 ARENA_BYTES = 64 * MIB

@@ -1,8 +1,8 @@
 """The contents of a worker's arena: rows by offset, in place of bytes."""
 
 from headrace.batch.framing import RECORD_HEADER, frame_values
-from headrace.protocol.job import InputRecord
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.segment import Segment
 from simulation.scenario import Row
 
 _POSITION_BYTES = 4

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError
-from headrace.protocol.control import GrantLease, WorkerMessage
-from headrace.protocol.job import JobSpec
-from headrace.protocol.outcome import DataFile
-from headrace.protocol.requests import CancelJob, Request, SubmitJob
-from headrace.protocol.rewrite import RewriteResult, RewriteTask
-from headrace.protocol.source import FileSource
+from headrace.protocol.messages.control import GrantLease, WorkerMessage
+from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.outcome import DataFile
+from headrace.protocol.messages.requests import CancelJob, Request, SubmitJob
+from headrace.protocol.messages.rewrite import RewriteResult, RewriteTask
+from headrace.protocol.messages.source import FileSource
 from simulation.arena import build_input_record
 from simulation.network import Host, Socket
 from simulation.world import World

@@ -5,8 +5,14 @@ from collections import deque
 from collections.abc import Generator
 from typing import Protocol, TypeVar
 
-from headrace.protocol.control import StartRun
-from headrace.protocol.executor import ExecutorMessage, Ready, RunTask, SupervisorMessage, TaskDone
+from headrace.protocol.messages.control import StartRun
+from headrace.protocol.messages.executor import (
+    ExecutorMessage,
+    Ready,
+    RunTask,
+    SupervisorMessage,
+    TaskDone,
+)
 from headrace.protocol.status_cell import IDLE, STATUS_CELL_BYTES, StatusCell
 from headrace.units import MIB
 from headrace.worker import events

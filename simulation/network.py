@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from headrace.protocol.codec import decode_message, encode_message
-from headrace.protocol.framing import (
+from headrace.protocol.transport.framing import (
     KEEPALIVE_INTERVAL_S,
     MAX_PARTITIONED_INTERVALS,
     MAX_SILENT_INTERVALS,

@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from headrace.batch.sequence import extend_path
-from headrace.protocol.executor import EmitBlock, GrantBlock, RequestBlock
-from headrace.protocol.segment import NO_BLOCK, Segment
+from headrace.protocol.messages.executor import EmitBlock, GrantBlock, RequestBlock
+from headrace.protocol.messages.segment import NO_BLOCK, Segment
 from simulation.executor import Coroutine, Executor
 from simulation.scenario import Row
 

@@ -4,11 +4,11 @@ import signal
 from functools import partial
 from typing import assert_never
 
-from headrace.protocol import peer
 from headrace.protocol.codec import decode_message, encode_message
-from headrace.protocol.control import StartRun
-from headrace.protocol.executor import SupervisorMessage
-from headrace.protocol.segment import measure_segments
+from headrace.protocol.messages import peer
+from headrace.protocol.messages.control import StartRun
+from headrace.protocol.messages.executor import SupervisorMessage
+from headrace.protocol.messages.segment import measure_segments
 from headrace.units import MIB
 from headrace.worker import commands, events
 from headrace.worker.state import WorkerState

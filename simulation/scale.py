@@ -18,12 +18,12 @@ from pyroaring import BitMap
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
-from headrace.protocol import control
 from headrace.protocol.codec import decode_message, encode_message
-from headrace.protocol.job import InputRecord, JobPosition, JobSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle
-from headrace.protocol.reports import StageCounters, StageReport
-from headrace.protocol.source import FileSource
+from headrace.protocol.messages import control
+from headrace.protocol.messages.job import InputRecord, JobPosition, JobSpec, WorkerSpec
+from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.messages.reports import StageCounters, StageReport
+from headrace.protocol.messages.source import FileSource
 from headrace.units import KIB, MIB, format_size
 from simulation.scenario import build_stages
 

@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple, get_args
 
 from msgspec.structs import replace
 
-from headrace.protocol.job import StageKind, StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageKind, StageSpec, WorkerSpec
 from headrace.units import KIB, MIB
 
 # "flaky" raises only once, so its input is valid. The other defects recur in every attempt.

@@ -7,7 +7,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from headrace.batch.sequence import extend_path, is_last_path
-from headrace.protocol.executor import (
+from headrace.protocol.messages.executor import (
     AttemptsFailed,
     DiscardAttempts,
     GrantBlock,
@@ -15,7 +15,7 @@ from headrace.protocol.executor import (
     SupervisorMessage,
     TrimTask,
 )
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor

@@ -10,8 +10,8 @@ from pyroaring import BitMap, FrozenBitMap
 from headrace.coordinator.commands import Commit
 from headrace.coordinator.events import RunSnapshot
 from headrace.errors import FencedError
-from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids, unpack_input_ids
-from headrace.protocol.rewrite import (
+from headrace.protocol.messages.outcome import Bundle, DataFile, pack_input_ids, unpack_input_ids
+from headrace.protocol.messages.rewrite import (
     ReplacementGroup,
     RewriteFailure,
     RewriteOutcome,

@@ -5,9 +5,9 @@ from typing import Any
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.protocol import control
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.peer import PeerMessage
+from headrace.protocol.messages import control
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.peer import PeerMessage
 from headrace.worker import events
 from headrace.worker.exchange.draining import DRAIN_GRACE_S
 from simulation.network import Host, Socket

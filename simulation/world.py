@@ -3,7 +3,7 @@
 from abc import abstractmethod
 from dataclasses import dataclass, field
 
-from headrace.protocol.job import WorkerSpec
+from headrace.protocol.messages.job import WorkerSpec
 from simulation.network import Host, Network
 from simulation.scenario import Scenario
 from simulation.stage_faults import StageOutage

@@ -7,9 +7,9 @@ from functools import partial
 from pyroaring import BitMap
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
-from headrace.protocol import executor as protocol
-from headrace.protocol.outcome import Bundle
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages import executor as protocol
+from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from simulation.executor import Coroutine, Executor, ExecutorHost

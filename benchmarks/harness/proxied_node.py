@@ -7,12 +7,12 @@ import json
 import sys
 
 from headrace.cli import main
-from headrace.protocol import transport
-from headrace.protocol.transport import connect
+from headrace.protocol.transport import endpoints
+from headrace.protocol.transport.endpoints import connect
 
 if __name__ == "__main__":
     routes = json.loads(sys.argv.pop(1))
-    transport.connect = lambda address, *arguments: connect(routes[address], *arguments)
+    endpoints.connect = lambda address, *arguments: connect(routes[address], *arguments)
     assert "headrace.worker.runtime.server" not in sys.modules, (
         "the worker has imported connect() already"
     )

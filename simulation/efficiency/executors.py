@@ -2,8 +2,8 @@
 
 from typing import TYPE_CHECKING
 
-from headrace.protocol.executor import RunTask, SupervisorMessage, TrimTask
-from headrace.protocol.segment import measure_segments
+from headrace.protocol.messages.executor import RunTask, SupervisorMessage, TrimTask
+from headrace.protocol.messages.segment import measure_segments
 from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.commands import StartExecutor

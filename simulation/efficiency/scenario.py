@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from benchmarks.clips.dataset import draw_clip_shape, list_clip_groups
 from benchmarks.clips.spec import Workload
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.units import MIB
 from simulation.scenario import InputProfile, Scenario
 

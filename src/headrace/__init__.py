@@ -41,17 +41,17 @@ __all__ = [
 # Every supervisor and executor imports this package, so the user-facing API loads on first use.
 _LAZY_MODULES = {
     "Client": "client.client",
-    "ClusterStatus": "protocol.status",
+    "ClusterStatus": "protocol.messages.status",
     "Job": "client.job",
-    "JobStatus": "protocol.status",
+    "JobStatus": "protocol.messages.status",
     "LocalCluster": "client.local",
     "Pipeline": "pipeline.builder",
-    "delete_inputs": "table.deletion",
+    "delete_inputs": "table.commit.deletion",
     "from_items": "pipeline.readers",
     "read_delta": "pipeline.readers",
     "read_files": "pipeline.readers",
     "read_manifest": "pipeline.readers",
-    "read_outputs": "table.lookup",
+    "read_outputs": "table.reading.lookup",
     "read_results": "pipeline.readers",
     "read_webdataset": "pipeline.readers",
 }
@@ -69,9 +69,9 @@ if TYPE_CHECKING:
         read_results,
         read_webdataset,
     )
-    from headrace.protocol.status import ClusterStatus, JobStatus
-    from headrace.table.deletion import delete_inputs
-    from headrace.table.lookup import read_outputs
+    from headrace.protocol.messages.status import ClusterStatus, JobStatus
+    from headrace.table.commit.deletion import delete_inputs
+    from headrace.table.reading.lookup import read_outputs
 else:
 
     def __getattr__(name: str) -> object:

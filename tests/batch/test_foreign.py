@@ -8,8 +8,8 @@ import pytest
 from PIL import Image
 
 from headrace.batch.columns import convert_to_columns, validate_batch_output
-from headrace.table.column_types import format_type
-from headrace.table.schema import decode_schema
+from headrace.table.schema.column_types import format_type
+from headrace.table.schema.table_schema import decode_schema
 from tests.support.writer_driver import WriterFactory
 
 INTEGERS = [None, 2**53 + 1, 7]

@@ -9,7 +9,7 @@ from click.testing import CliRunner
 
 import headrace as hr
 from headrace.cli import main
-from headrace.protocol.security import Security
+from headrace.protocol.transport.security import Security
 from headrace.units import GIB
 from headrace.worker.runtime.options import WorkerOptions
 

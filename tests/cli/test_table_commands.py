@@ -5,7 +5,7 @@ from click.testing import CliRunner
 
 from headrace.cli import main
 from headrace.cli.run import follow_job
-from headrace.protocol.status import JobStatus
+from headrace.protocol.messages.status import JobStatus
 from tests.support.table_runs import ERROR, TWO_ROWS, TableRun, run_job
 
 

@@ -7,11 +7,8 @@ import pytest
 
 import headrace as hr
 from headrace.client import rpc
-from headrace.protocol.address import format_address
-from headrace.protocol.blocking import BlockingChannel
-from headrace.protocol.handshake import Handshake
-from headrace.protocol.job import JobPosition
-from headrace.protocol.requests import (
+from headrace.protocol.messages.job import JobPosition
+from headrace.protocol.messages.requests import (
     CancelJob,
     GetJob,
     JobReply,
@@ -22,8 +19,11 @@ from headrace.protocol.requests import (
     Term,
     UnknownJob,
 )
-from headrace.protocol.security import Security
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages.status import LogRecord
+from headrace.protocol.transport.address import format_address
+from headrace.protocol.transport.blocking import BlockingChannel
+from headrace.protocol.transport.handshake import Handshake
+from headrace.protocol.transport.security import Security
 
 TOKEN = "test-token"
 PIPELINE = hr.read_manifest("clips.csv").write_delta("table")

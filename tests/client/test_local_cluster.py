@@ -11,7 +11,7 @@ from deltalake import DeltaTable
 
 import headrace as hr
 from headrace.client.local import compute_required_resources
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.job import StageSpec
 
 BLOCKED_SCRIPT = """
 import pathlib, signal, time

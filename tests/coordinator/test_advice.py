@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.coordinator import events
-from headrace.protocol.reports import PlanGains, StageCounters, StageReport
+from headrace.protocol.messages.reports import PlanGains, StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 

@@ -9,7 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from headrace.coordinator.scheduling.allocation import JobDemand, WorkerOffer, allocate_workers
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.job import StageSpec
 from tests.support.coordinator_harness import STAGES, build_worker_spec
 
 CPU_STAGES = [stage for stage in STAGES if not stage.resources]

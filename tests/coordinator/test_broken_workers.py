@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.coordinator.commands import SaveHistory
-from headrace.protocol import control
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages import control
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 KILL = {"kind": "killed", "error_type": "ExecutorKilled", "success_age_s": None}

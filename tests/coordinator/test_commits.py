@@ -3,9 +3,9 @@
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
-from headrace.protocol.control import ResolveBundle
-from headrace.protocol.outcome import TypeCheck
-from headrace.table.actions import build_schema_string
+from headrace.protocol.messages.control import ResolveBundle
+from headrace.protocol.messages.outcome import TypeCheck
+from headrace.table.delta.actions import build_schema_string
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness, start_cluster
 
 

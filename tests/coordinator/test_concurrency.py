@@ -5,8 +5,8 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from headrace.protocol import control
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages import control
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 EMBED_INDEX = 2

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from headrace.coordinator.attribution.held_inputs import MAX_FAILURE_COUNT
 from headrace.coordinator.attribution.rounds import URGENT_FAILURE_COUNT
-from headrace.protocol import control
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, FailedInput, Failure
-from headrace.protocol.reports import StageCounters, StageReport
-from headrace.protocol.requests import CancelJob
+from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, FailedInput, Failure
+from headrace.protocol.messages.reports import StageCounters, StageReport
+from headrace.protocol.messages.requests import CancelJob
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 FAILURE = Failure(stage="decode", error_type="ValueError", message="corrupt")

@@ -5,8 +5,8 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from headrace.protocol import control
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
 from tests.support.coordinator_harness import STAGES, start_cluster
 
 TIMEOUT_S = 5

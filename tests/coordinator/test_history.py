@@ -5,10 +5,10 @@ from pyroaring import BitMap
 from headrace.coordinator import commands, events
 from headrace.coordinator.history import MAX_EVENTS_PER_KIND
 from headrace.coordinator.machine import RETURN_TIMEOUT_S
-from headrace.protocol import control
-from headrace.protocol.reports import StageCounters, StageReport
-from headrace.protocol.requests import CancelJob, GetJob
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages import control
+from headrace.protocol.messages.reports import StageCounters, StageReport
+from headrace.protocol.messages.requests import CancelJob, GetJob
+from headrace.protocol.messages.status import LogRecord
 from headrace.storage.failures import OUTAGE_NOTICE
 from tests.support.coordinator_harness import RUN_ID, start_cluster
 

@@ -4,7 +4,7 @@ from pyroaring import BitMap
 
 import headrace as hr
 from headrace.coordinator.commit import input_spool
-from headrace.protocol.rewrite import ReplacementGroup
+from headrace.protocol.messages.rewrite import ReplacementGroup
 from headrace.sources.manifest import open_manifest
 
 

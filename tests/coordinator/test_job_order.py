@@ -12,11 +12,17 @@ from headrace.coordinator.scheduling.jobs import (
     POSITION_TIMEOUT_S,
     RESUBMISSION_DELAY_S,
 )
-from headrace.protocol.control import ReportDrained
-from headrace.protocol.job import JobPosition, StageSpec
-from headrace.protocol.requests import CancelJob, GetJob, JobReply, RequestRefused, SubmitJob
-from headrace.protocol.source import MAX_PINNED_BYTES, ManifestSource, PinnedFile
-from headrace.protocol.status import JobStatus
+from headrace.protocol.messages.control import ReportDrained
+from headrace.protocol.messages.job import JobPosition, StageSpec
+from headrace.protocol.messages.requests import (
+    CancelJob,
+    GetJob,
+    JobReply,
+    RequestRefused,
+    SubmitJob,
+)
+from headrace.protocol.messages.source import MAX_PINNED_BYTES, ManifestSource, PinnedFile
+from headrace.protocol.messages.status import JobStatus
 from headrace.storage.uri import redact_text
 from tests.support.coordinator_harness import (
     RUN_ID,

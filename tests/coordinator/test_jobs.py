@@ -5,10 +5,16 @@ import pytest
 from headrace.coordinator import commands
 from headrace.coordinator.logs import MAX_RECORD_COUNT
 from headrace.coordinator.scheduling.jobs import MAX_ENDED_JOB_COUNT
-from headrace.protocol.control import StopRun
-from headrace.protocol.reports import StageCounters, StageReport
-from headrace.protocol.requests import CancelJob, GetJob, JobReply, RequestRefused, UnknownJob
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages.control import StopRun
+from headrace.protocol.messages.reports import StageCounters, StageReport
+from headrace.protocol.messages.requests import (
+    CancelJob,
+    GetJob,
+    JobReply,
+    RequestRefused,
+    UnknownJob,
+)
+from headrace.protocol.messages.status import LogRecord
 from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness, start_cluster
 
 

@@ -1,7 +1,7 @@
 """The measured size of a lease, which limits the following ones."""
 
 from headrace.coordinator.runtime.run_driver import split_records
-from headrace.protocol.job import InputRecord
+from headrace.protocol.messages.job import InputRecord
 
 
 def test_size_of_a_lease_includes_its_omitted_rows():

@@ -1,5 +1,5 @@
 from headrace.coordinator.logs import MAX_LOGGED_INPUTS_PER_CAUSE, LogRing
-from headrace.protocol.failure import Failure
+from headrace.protocol.messages.failure import Failure
 
 
 def test_each_cause_is_logged_with_one_traceback():

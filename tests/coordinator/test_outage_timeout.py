@@ -4,8 +4,8 @@ import math
 
 import pytest
 
-from headrace.protocol.failure import OUTAGE_TIMEOUT_S
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.coordinator.test_rounds import INPUT_COUNT, FakeWorker, assert_entries, run_job
 from tests.support.coordinator_harness import STAGES, start_cluster
 

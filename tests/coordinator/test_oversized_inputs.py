@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
-from headrace.protocol import control
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages import control
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness, start_cluster
 
 

@@ -6,8 +6,8 @@ import pytest
 
 from headrace.coordinator.commands import FinishRun
 from headrace.coordinator.scheduling.pairing import MAX_PEER_COUNT
-from headrace.protocol.control import AnnounceDrain, AssignPeers
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages.control import AnnounceDrain, AssignPeers
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 

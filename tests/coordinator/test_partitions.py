@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from headrace.coordinator.scheduling.concurrency import SHARE_EXPIRY_S
 from headrace.coordinator.scheduling.partitions import AVOIDANCE_S, MIN_BLOCKED_S
-from headrace.protocol.control import AssignPeers
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages.control import AssignPeers
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 DECODER = ["fetch", "decode"]

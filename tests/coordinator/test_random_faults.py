@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from headrace.protocol import control
+from headrace.protocol.messages import control
 from tests.support.coordinator_harness import RUN_ID, start_cluster
 
 INPUT_COUNT = 600

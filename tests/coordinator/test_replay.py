@@ -4,8 +4,8 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.coordinator import events
-from headrace.protocol import control
-from headrace.protocol.requests import CancelJob
+from headrace.protocol.messages import control
+from headrace.protocol.messages.requests import CancelJob
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness
 
 SAMPLE = [0, 1]

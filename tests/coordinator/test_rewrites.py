@@ -9,9 +9,9 @@ from headrace.coordinator.commit import replacements, rewrites
 from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.events import RewritesRequested
 from headrace.coordinator.scheduling.leases import LeaseTable
-from headrace.protocol.control import GrantRewrite, ReportRewrite
-from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids
-from headrace.protocol.rewrite import ReplacementGroup, RewriteResult, RewriteTask
+from headrace.protocol.messages.control import GrantRewrite, ReportRewrite
+from headrace.protocol.messages.outcome import Bundle, DataFile, pack_input_ids
+from headrace.protocol.messages.rewrite import ReplacementGroup, RewriteResult, RewriteTask
 from headrace.units import MIB
 from tests.support.coordinator_harness import RUN_ID, build_worker_spec, start_cluster
 

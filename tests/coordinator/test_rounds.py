@@ -7,9 +7,9 @@ from collections import Counter, defaultdict
 import pytest
 from msgspec.structs import replace
 
-from headrace.protocol import control
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 INPUT_COUNT = 1000

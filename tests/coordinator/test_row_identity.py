@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.coordinator.attribution.held_inputs import MAX_FAILURE_COUNT
-from headrace.protocol.control import ExpediteInputs
+from headrace.protocol.messages.control import ExpediteInputs
 from tests.support.coordinator_harness import STAGES, start_cluster
 
 

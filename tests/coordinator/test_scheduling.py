@@ -5,8 +5,8 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
-from headrace.protocol import control
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages import control
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 

@@ -23,15 +23,15 @@ from headrace.coordinator.runtime.server import CoordinatorServer
 from headrace.coordinator.runtime.state_driver import StateDriver, load_records
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import FencedError, ManifestError
-from headrace.protocol import control, requests
-from headrace.protocol.job import Deletion
-from headrace.protocol.security import Security
-from headrace.protocol.source import ItemSource, ManifestSource
-from headrace.protocol.transport import connect
+from headrace.protocol.messages import control, requests
+from headrace.protocol.messages.job import Deletion
+from headrace.protocol.messages.source import ItemSource, ManifestSource
+from headrace.protocol.transport.endpoints import connect
+from headrace.protocol.transport.security import Security
 from headrace.storage.failures import StoreAccessError
-from headrace.table.deletion import delete_outcomes
-from headrace.table.job_marker import build_marker_path
-from headrace.table.preparation import PreparedTable
+from headrace.table.commit.deletion import delete_outcomes
+from headrace.table.commit.job_marker import build_marker_path
+from headrace.table.commit.preparation import PreparedTable
 from headrace.units import MIB
 from tests.support.coordinator_harness import build_job_spec, build_worker_spec
 from tests.support.refused_manifest import run_job_after_refused_manifest
@@ -42,7 +42,7 @@ TOKEN = "coordinator-test-token"
 PROGRAM = f"""
 import sys
 from headrace.coordinator.runtime.process import run_coordinator
-from headrace.protocol.security import Security
+from headrace.protocol.transport.security import Security
 
 run_coordinator(
     listen_address="127.0.0.1:0",

@@ -6,10 +6,10 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import MAX_REOPEN_COUNT
-from headrace.protocol import control, requests
-from headrace.protocol.failure import FailedInput, Failure
-from headrace.protocol.job import StageSpec
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages import control, requests
+from headrace.protocol.messages.failure import FailedInput, Failure
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import (
     RUN_ID,
     STAGES,

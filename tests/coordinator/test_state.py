@@ -13,7 +13,7 @@ from headrace.coordinator.runtime import fenced_state
 from headrace.coordinator.runtime.fenced_state import LEASE_TIMEOUT_S, FencedState, SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.errors import ConfigurationError
-from headrace.protocol.job import JobPosition
+from headrace.protocol.messages.job import JobPosition
 from headrace.storage.failures import StoreUnavailableError
 from headrace.storage.store import open_store
 

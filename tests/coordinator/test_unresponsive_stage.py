@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from headrace.coordinator.statistics import RunStatistics
-from headrace.protocol.job import StageSpec
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.reports import StageCounters, StageReport
 
 
 @pytest.mark.parametrize(

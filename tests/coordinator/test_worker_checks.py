@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from headrace.protocol import control
-from headrace.protocol.failure import Failure
+from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import Failure
 from tests.support.coordinator_harness import RUN_ID, start_cluster
 
 

@@ -5,7 +5,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from headrace.dashboard.server import start_dashboard
-from headrace.protocol.status import JobHistory
+from headrace.protocol.messages.status import JobHistory
 from tests.support.cluster_status import build_cluster_status
 from tests.support.programs import require_program
 

@@ -10,8 +10,8 @@ from msgspec.structs import asdict, replace
 from playwright.sync_api import expect
 
 from headrace.dashboard.server import derive_dashboard_key, start_dashboard
-from headrace.protocol.status import HistoryEvent, OpenCircuit, WorkerRecord
-from headrace.table import inspection
+from headrace.protocol.messages.status import HistoryEvent, OpenCircuit, WorkerRecord
+from headrace.table.reading import inspection
 from headrace.units import GIB
 from tests.support.cluster_status import build_error, build_job, build_stage, build_worker
 from tests.support.table_jobs import commit_positions, start_job

@@ -14,11 +14,11 @@ import headrace as hr
 from benchmarks.harness.network import find_free_address
 from headrace.dashboard.server import derive_dashboard_key
 from headrace.errors import MediaError
-from headrace.protocol import control
-from headrace.protocol.address import parse_address
-from headrace.protocol.blocking import BlockingChannel
-from headrace.protocol.handshake import Handshake
-from headrace.protocol.security import Security
+from headrace.protocol.messages import control
+from headrace.protocol.transport.address import parse_address
+from headrace.protocol.transport.blocking import BlockingChannel
+from headrace.protocol.transport.handshake import Handshake
+from headrace.protocol.transport.security import Security
 from tests.support.commands import HEADRACE_COMMAND, build_environment
 from tests.support.coordinator_harness import build_worker_spec
 from tests.support.fault_cluster import TIMEOUT_S

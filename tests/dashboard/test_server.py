@@ -13,7 +13,7 @@ from headrace.dashboard.server import (
     start_dashboard,
 )
 from headrace.errors import ConfigurationError
-from headrace.protocol.status import OpenCircuit
+from headrace.protocol.messages.status import OpenCircuit
 from headrace.units import GIB
 from tests.support.cluster_status import build_job, build_worker
 

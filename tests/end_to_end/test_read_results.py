@@ -12,9 +12,9 @@ from deltalake import DeltaTable, WriterProperties, write_deltalake
 import headrace as hr
 from headrace import partitions
 from headrace.sources import result_reader, row_cache
-from headrace.table import data_files
-from headrace.table.compaction import compact_table
-from headrace.table.verification import verify_table
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.verification import verify_table
+from headrace.table.reading import data_files
 
 FORMAT_1_PATH = Path(__file__).parents[1] / "table/fixtures/format_version_1"
 

@@ -10,7 +10,7 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.table.compaction import compact_table
+from headrace.table.maintenance.compaction import compact_table
 from tests.support.table_runs import list_live_files, write_log_entry
 
 

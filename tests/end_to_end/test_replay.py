@@ -16,9 +16,9 @@ import pytest
 from msgspec.structs import replace
 
 import headrace as hr
-from headrace.table.compaction import compact_table
-from headrace.table.stored_inputs import read_stored_inputs, write_current_inputs
-from headrace.table.table_store import TableStore
+from headrace.table.delta.table_store import TableStore
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.replay.stored_inputs import read_stored_inputs, write_current_inputs
 
 
 @pytest.fixture(scope="module")

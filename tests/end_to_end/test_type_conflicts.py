@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 
 import headrace as hr
-from headrace.table.verification import verify_table
+from headrace.table.maintenance.verification import verify_table
 from tests.support.expected_failures import build_xfail_param
 
 pytestmark = pytest.mark.slow

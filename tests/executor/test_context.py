@@ -2,9 +2,15 @@ import mmap
 import socket
 
 from headrace.executor.context import ExecutorContext
-from headrace.protocol.blocking import BlockingChannel
-from headrace.protocol.executor import AttemptsFailed, Configure, ExecutorMessage, RunTask, TrimHeap
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.executor import (
+    AttemptsFailed,
+    Configure,
+    ExecutorMessage,
+    RunTask,
+    TrimHeap,
+)
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.transport.blocking import BlockingChannel
 
 
 def test_task_that_arrives_together_with_a_trim_is_received(tmp_path):

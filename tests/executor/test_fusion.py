@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from headrace.executor.stages import StageChain
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.job import StageSpec
 
 
 def run_fused_maps(factories, rows, first_kind="map"):

@@ -7,7 +7,7 @@ import pytest
 from headrace.errors import MediaError
 from headrace.executor import retries
 from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
-from headrace.protocol.executor import RunTask
+from headrace.protocol.messages.executor import RunTask
 from headrace.storage.failures import StoreAccessError
 
 

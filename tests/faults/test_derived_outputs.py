@@ -10,7 +10,7 @@ import pytest
 
 import headrace as hr
 from headrace.storage.store import open_store
-from headrace.table.compaction import compact_table
+from headrace.table.maintenance.compaction import compact_table
 from tests.support.fault_cluster import TIMEOUT_S
 from tests.support.fault_stages import Embedder
 

@@ -6,7 +6,7 @@ import secrets
 import pytest
 
 import headrace as hr
-from headrace.protocol.module_relay import FAN_OUT, MIN_RELAYED_BYTES
+from headrace.protocol.transport.module_relay import FAN_OUT, MIN_RELAYED_BYTES
 
 
 @pytest.mark.slow

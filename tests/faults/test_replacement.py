@@ -11,8 +11,8 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.table.deletion import delete_inputs
-from headrace.table.verification import verify_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.verification import verify_table
 from tests.support.commands import HEADRACE_COMMAND, build_environment
 from tests.support.fault_cluster import TIMEOUT_S
 from tests.support.fault_node import Node

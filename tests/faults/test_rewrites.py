@@ -14,9 +14,9 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.table.compaction import compact_table
-from headrace.table.maintenance import vacuum_table
-from headrace.table.verification import verify_table
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.maintenance.verification import verify_table
 from tests.support.commands import HEADRACE_COMMAND, build_environment
 from tests.support.fault_cluster import TIMEOUT_S
 from tests.support.fault_node import Node

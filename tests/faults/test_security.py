@@ -8,11 +8,11 @@ import pytest
 
 import headrace as hr
 from headrace.errors import AuthenticationError
-from headrace.protocol.address import parse_address
-from headrace.protocol.framing import HEADER, NO_PAYLOAD, encode_frame
-from headrace.protocol.handshake import Handshake
-from headrace.protocol.peer import ReturnCredit, Transfer
-from headrace.protocol.security import Security
+from headrace.protocol.messages.peer import ReturnCredit, Transfer
+from headrace.protocol.transport.address import parse_address
+from headrace.protocol.transport.framing import HEADER, NO_PAYLOAD, encode_frame
+from headrace.protocol.transport.handshake import Handshake
+from headrace.protocol.transport.security import Security
 from tests.support.fault_cluster import TIMEOUT_S
 from tests.support.http_server import LoopbackServer
 

@@ -7,7 +7,7 @@ import pytest
 
 import headrace as hr
 from headrace.errors import CoordinatorUnreachableError
-from headrace.protocol.address import parse_address
+from headrace.protocol.transport.address import parse_address
 from tests.support.fault_cluster import STORE
 from tests.support.standby import add_standby
 

@@ -5,7 +5,7 @@ import time
 import pytest
 from deltalake import DeltaTable
 
-from headrace.table.maintenance import vacuum_table
+from headrace.table.maintenance.vacuum import vacuum_table
 
 
 @pytest.mark.slow

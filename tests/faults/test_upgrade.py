@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import headrace as hr
-from headrace.table.verification import verify_table
+from headrace.table.maintenance.verification import verify_table
 from tests.support.commands import HEADRACE_COMMAND, build_environment
 from tests.support.fault_cluster import TIMEOUT_S
 from tests.support.fault_node import Node

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.protocol.control import AssignPeers
-from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.messages.control import AssignPeers
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import STAGES, start_cluster
 
 

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from headrace.table.pipelines import list_changed_parts
+from headrace.table.commit.pipelines import list_changed_parts
 from tests.pipeline.test_fingerprint_details import get_fingerprint, settings  # noqa: F401
 from tests.pipeline.test_fingerprint_unread_values import list_changes  # noqa: F401
 from tests.support.expected_failures import build_xfail_param

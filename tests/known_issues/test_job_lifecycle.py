@@ -11,12 +11,12 @@ import pytest
 import headrace as hr
 from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError, ManifestError
-from headrace.protocol.job import JobPosition
-from headrace.protocol.requests import SubmitJob
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.job import JobPosition
+from headrace.protocol.messages.requests import SubmitJob
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources.manifest_files import pin_manifest
 from headrace.sources.pinning import check_unmodified
-from headrace.table.compaction import compact_table
+from headrace.table.maintenance.compaction import compact_table
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness, build_job_spec
 from tests.support.fault_cluster import TIMEOUT_S, FaultCluster
 from tests.support.fault_node import send_signal

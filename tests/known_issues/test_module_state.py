@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from headrace.executor.instances import StaleExecutorError
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.job import StageSpec
 from tests.executor.test_instances import module, open_chain  # noqa: F401
 from tests.support.expected_failures import build_xfail_param
 

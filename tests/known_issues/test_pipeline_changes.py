@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 
 import headrace as hr
-from headrace.table.compaction import compact_table
+from headrace.table.maintenance.compaction import compact_table
 from tests.sources.test_webdataset import build_shard
 from tests.support.expected_failures import build_xfail_param
 from tests.support.http_server import LoopbackServer

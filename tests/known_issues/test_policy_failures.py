@@ -8,8 +8,8 @@ import pytest
 
 import headrace as hr
 from headrace.coordinator.commands import SaveHistory
-from headrace.protocol import control
-from headrace.protocol.failure import FailedInput, Failure
+from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import FailedInput, Failure
 from tests.coordinator.test_broken_workers import restart_with_history
 from tests.support.coordinator_harness import RUN_ID, start_cluster
 from tests.support.expected_failures import build_xfail_param

@@ -10,13 +10,13 @@ import headrace as hr
 from headrace.coordinator.commands import Commit
 from headrace.coordinator.runtime.run_storage import RunStorage
 from headrace.errors import ManifestError
-from headrace.protocol.job import JobSpec
-from headrace.protocol.source import WebDatasetSource
+from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.source import WebDatasetSource
 from headrace.sources import file_digests, shard_ids
 from headrace.sources.manifest import open_manifest
 from headrace.sources.versions import remove_query
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, UnexpectedResponseError
-from headrace.table.table_store import TableStore
+from headrace.table.delta.table_store import TableStore
 from headrace.table.writing.bundles import build_bundle
 from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard

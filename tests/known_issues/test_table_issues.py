@@ -9,10 +9,10 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from headrace.errors import TableError
-from headrace.protocol.source import ItemSource
-from headrace.table.deletion import delete_inputs
-from headrace.table.maintenance import vacuum_table
-from headrace.table.verification import verify_table
+from headrace.protocol.messages.source import ItemSource
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.maintenance.verification import verify_table
 from tests.support import table_runs
 from tests.support.expected_failures import build_xfail_param
 from tests.support.table_runs import TWO_ROWS, assert_current, read_outcomes, run_job

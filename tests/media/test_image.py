@@ -8,7 +8,7 @@ from PIL import ExifTags, Image, ImageCms, ImageFile, ImageOps
 
 from headrace.errors import MediaError
 from headrace.media.image import ImageDecoder
-from headrace.media.pillow import FORMATS
+from headrace.media.image.pillow import FORMATS
 from tests.support.media_files import (
     QUADRANT_COLORS,
     build_noise,

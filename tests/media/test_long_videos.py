@@ -14,9 +14,8 @@ from deltalake import DeltaTable
 
 import headrace as hr
 from headrace.errors import MediaError, StorageError
-from headrace.media import sampling, skipping
-from headrace.media.bitstream import HeaderParser
-from headrace.media.video import VideoDecoder
+from headrace.media.validation.bitstream import HeaderParser
+from headrace.media.video import VideoDecoder, sampling, skipping
 from headrace.storage.reader import open_version
 from tests.support.media_files import build_noise, encode_video, join_videos
 

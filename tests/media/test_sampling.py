@@ -8,10 +8,9 @@ import av
 import numpy as np
 import pytest
 
-from headrace.media import skipping
-from headrace.media.frames import FrameConverter
-from headrace.media.selection import Frame, FrameSelection
-from headrace.media.video import VideoDecoder
+from headrace.media.video import VideoDecoder, skipping
+from headrace.media.video.frames import FrameConverter
+from headrace.media.video.selection import Frame, FrameSelection
 from tests.support.media_files import copy_packets, encode_video, join_videos
 
 X265_BASE = "log-level=none:pools=none:frame-threads=1:keyint={gop}:min-keyint=1"

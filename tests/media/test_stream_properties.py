@@ -10,7 +10,7 @@ from av.bitstream import BitStreamFilterContext
 from av.video.reformatter import ColorPrimaries, ColorTrc
 
 from headrace.media.audio import AudioDecoder
-from headrace.media.bitstream import BitReader
+from headrace.media.validation.bitstream import BitReader
 from headrace.media.video import VideoDecoder
 from tests.support.media_files import (
     build_noise,

@@ -5,7 +5,7 @@ import threading
 import pytest
 
 import headrace as hr
-from headrace.protocol.source import FileSource, ManifestSource, WebDatasetSource
+from headrace.protocol.messages.source import FileSource, ManifestSource, WebDatasetSource
 
 SOURCE = hr.read_manifest("clips.csv")
 

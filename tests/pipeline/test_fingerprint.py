@@ -17,7 +17,7 @@ import pytest
 
 import headrace as hr
 from headrace.pipeline.fingerprint import compute_digest
-from headrace.table.pipelines import list_changed_parts
+from headrace.table.commit.pipelines import list_changed_parts
 
 IMPORTS = """
 import abc, argparse, collections, contextlib, dataclasses, datetime, decimal, enum, functools

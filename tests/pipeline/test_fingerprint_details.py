@@ -12,8 +12,8 @@ import pytest
 
 import headrace as hr
 from headrace.pipeline.process_values import is_process_value
-from headrace.protocol.job import compute_name_checksum
-from headrace.table.pipelines import PipelineFingerprint, list_changed_parts, select_revision
+from headrace.protocol.messages.job import compute_name_checksum
+from headrace.table.commit.pipelines import PipelineFingerprint, list_changed_parts, select_revision
 
 
 def get_fingerprint(stage, **options):

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from headrace.table.pipelines import build_refusal, list_changed_parts
+from headrace.table.commit.pipelines import build_refusal, list_changed_parts
 from tests.pipeline.test_fingerprint_details import get_fingerprint
 
 

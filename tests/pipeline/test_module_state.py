@@ -11,7 +11,7 @@ import pytest
 
 from headrace.pipeline.module_state import hash_settings
 from headrace.protocol.codec import decode_message
-from headrace.protocol.job import JobSpec
+from headrace.protocol.messages.job import JobSpec
 
 MODULE = """
 import dataclasses, enum, functools, logging, os, queue, sqlite3, sys, tempfile, threading, time

@@ -9,7 +9,7 @@ import pytest
 
 import headrace as hr
 from headrace.protocol.codec import decode_message
-from headrace.protocol.job import JobSpec
+from headrace.protocol.messages.job import JobSpec
 
 EXPORT_CODE = """
 import sys, headrace as hr

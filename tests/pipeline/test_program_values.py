@@ -8,7 +8,7 @@ import textwrap
 import pytest
 
 from headrace.protocol.codec import decode_message
-from headrace.protocol.job import JobSpec
+from headrace.protocol.messages.job import JobSpec
 
 MODULE = """
 import argparse, dataclasses, enum, functools, sys, threading, types, typing

@@ -9,7 +9,7 @@ import textwrap
 import pytest
 
 from headrace.protocol.codec import decode_message
-from headrace.protocol.job import JobSpec
+from headrace.protocol.messages.job import JobSpec
 
 SECRET = "secret-of-the-client"
 SCRIPT = """

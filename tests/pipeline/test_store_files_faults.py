@@ -12,8 +12,8 @@ from headrace.pipeline import file_storer
 from headrace.pipeline.file_storer import FileStorer
 from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import StoreAccessError
-from headrace.table import shared_directory
-from headrace.table.job_marker import build_marker_path
+from headrace.table.commit.job_marker import build_marker_path
+from headrace.table.writing import shared_directory
 
 
 @pytest.fixture

@@ -12,7 +12,7 @@ import pytest
 
 import headrace as hr
 from headrace.errors import TableError
-from headrace.table.pipelines import PipelineFingerprint, list_changed_parts, select_revision
+from headrace.table.commit.pipelines import PipelineFingerprint, list_changed_parts, select_revision
 from tests.support.table_jobs import commit_positions, start_job
 
 

@@ -8,10 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from headrace.errors import ProtocolError
-from headrace.protocol import framing
-from headrace.protocol.blocking import BlockingChannel
-from headrace.protocol.security import Security
-from headrace.protocol.transport import Connection, adopt_socket, connect
+from headrace.protocol.transport import framing
+from headrace.protocol.transport.blocking import BlockingChannel
+from headrace.protocol.transport.endpoints import Connection, adopt_socket, connect
+from headrace.protocol.transport.security import Security
 from headrace.units import MIB
 from tests.support.transport import RecordingHandler, open_listener, run_on_uvloop
 

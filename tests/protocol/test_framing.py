@@ -9,14 +9,15 @@ from hypothesis import strategies as st
 from pyroaring import BitMap
 
 from headrace.errors import ConfigurationError, ProtocolError
-from headrace.protocol import control, framing
-from headrace.protocol.address import format_address, is_loopback, parse_address
 from headrace.protocol.codec import decode_message, encode_message
-from headrace.protocol.framing import HEADER, KEEPALIVE_FRAME, FrameParser, encode_frame
-from headrace.protocol.job import InputRecord, JobSpec, StageSpec, WorkerSpec
-from headrace.protocol.requests import GetJob, Request, SubmitJob
-from headrace.protocol.source import ManifestSource
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages import control
+from headrace.protocol.messages.job import InputRecord, JobSpec, StageSpec, WorkerSpec
+from headrace.protocol.messages.requests import GetJob, Request, SubmitJob
+from headrace.protocol.messages.source import ManifestSource
+from headrace.protocol.messages.status import LogRecord
+from headrace.protocol.transport import framing
+from headrace.protocol.transport.address import format_address, is_loopback, parse_address
+from headrace.protocol.transport.framing import HEADER, KEEPALIVE_FRAME, FrameParser, encode_frame
 
 AnyMessage = control.WorkerMessage | control.CoordinatorMessage | Request
 

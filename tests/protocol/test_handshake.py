@@ -5,10 +5,10 @@ import socket
 import pytest
 
 from headrace.errors import AuthenticationError, ConfigurationError
-from headrace.protocol import handshake, tls, transport
-from headrace.protocol.address import format_address, parse_address
-from headrace.protocol.security import Security
-from headrace.protocol.transport import connect
+from headrace.protocol.transport import endpoints, handshake, tls
+from headrace.protocol.transport.address import format_address, parse_address
+from headrace.protocol.transport.endpoints import connect
+from headrace.protocol.transport.security import Security
 from tests.support.transport import RecordingHandler, open_listener, run_on_uvloop
 
 TOKEN = "token-of-the-test-cluster"
@@ -68,7 +68,7 @@ async def test_wrong_token_is_refused_and_the_listener_continues(security):
 @pytest.mark.parametrize("data", [b"GET / HTTP/1.1\r\n", b"HEADRACE" + bytes(100)])
 @run_on_uvloop
 async def test_garbage_is_dropped_without_waiting_for_the_timeout(data, monkeypatch):
-    monkeypatch.setattr(transport, "HANDSHAKE_TIMEOUT_S", 3600)
+    monkeypatch.setattr(endpoints, "HANDSHAKE_TIMEOUT_S", 3600)
     async with open_listener(DEFAULT) as (address, server):
         reply = await exchange_bytes(address, data)
 
@@ -78,7 +78,7 @@ async def test_garbage_is_dropped_without_waiting_for_the_timeout(data, monkeypa
 
 @run_on_uvloop
 async def test_idle_connection_is_dropped_after_the_handshake_timeout(monkeypatch):
-    monkeypatch.setattr(transport, "HANDSHAKE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(endpoints, "HANDSHAKE_TIMEOUT_S", 0.05)
     async with open_listener(DEFAULT) as (address, server):
         assert len(await exchange_bytes(address, b"")) == HELLO_BYTES
         assert server.events.empty()
@@ -87,8 +87,8 @@ async def test_idle_connection_is_dropped_after_the_handshake_timeout(monkeypatc
 @run_on_uvloop
 async def test_idle_connections_do_not_block_a_valid_client(monkeypatch):
     async with open_listener(DEFAULT) as (address, server):
-        monkeypatch.setattr(transport, "MAX_PENDING_HANDSHAKES", 4)
-        monkeypatch.setattr(transport, "HANDSHAKE_TIMEOUT_S", 3600)
+        monkeypatch.setattr(endpoints, "MAX_PENDING_HANDSHAKES", 4)
+        monkeypatch.setattr(endpoints, "HANDSHAKE_TIMEOUT_S", 3600)
         with contextlib.ExitStack() as cleanup:
             idle_sockets = [
                 cleanup.enter_context(socket.create_connection(parse_address(address), 10))
@@ -102,7 +102,7 @@ async def test_idle_connections_do_not_block_a_valid_client(monkeypatch):
 
 @run_on_uvloop
 async def test_connect_times_out_on_a_listener_that_never_answers(monkeypatch):
-    monkeypatch.setattr(transport, "HANDSHAKE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(endpoints, "HANDSHAKE_TIMEOUT_S", 0.05)
     with socket.create_server(("127.0.0.1", 0)) as sock, pytest.raises(TimeoutError):
         await connect(format_address(*sock.getsockname()), DEFAULT, str, RecordingHandler())
 

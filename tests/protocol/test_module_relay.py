@@ -5,7 +5,8 @@ import secrets
 from collections import Counter
 from contextlib import closing
 
-from headrace.protocol.module_relay import (
+from headrace.protocol.transport.endpoints import listen
+from headrace.protocol.transport.module_relay import (
     BURST_S,
     FAN_OUT,
     MIN_RELAYED_BYTES,
@@ -13,8 +14,7 @@ from headrace.protocol.module_relay import (
     ModuleCache,
     RelayTree,
 )
-from headrace.protocol.security import Security
-from headrace.protocol.transport import listen
+from headrace.protocol.transport.security import Security
 
 
 def test_no_source_sends_more_than_a_few_copies_and_each_precedes_its_receivers():

@@ -6,10 +6,10 @@ import os
 
 import pytest
 
-from headrace.protocol import framing
-from headrace.protocol.address import parse_address
-from headrace.protocol.security import Security
-from headrace.protocol.transport import connect
+from headrace.protocol.transport import framing
+from headrace.protocol.transport.address import parse_address
+from headrace.protocol.transport.endpoints import connect
+from headrace.protocol.transport.security import Security
 from headrace.units import KIB, MIB
 from tests.support.transport import RecordingHandler, open_listener, run_on_uvloop
 

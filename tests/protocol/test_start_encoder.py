@@ -5,10 +5,15 @@ import pickle
 
 import pytest
 
-from headrace.protocol.control import StartRun
-from headrace.protocol.framing import FrameParser, encode_frame
-from headrace.protocol.job import StageSpec
-from headrace.protocol.start_encoder import CHUNK_BYTES, FactoryChunk, FactorySpool, StartRunEncoder
+from headrace.protocol.messages.control import StartRun
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.transport.framing import FrameParser, encode_frame
+from headrace.protocol.transport.start_encoder import (
+    CHUNK_BYTES,
+    FactoryChunk,
+    FactorySpool,
+    StartRunEncoder,
+)
 from headrace.units import MIB
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.protocol.job import WorkerSpec
+from headrace.protocol.messages.job import WorkerSpec
 from headrace.units import MIB
 from headrace.worker.execution.dataflow import Dataflow
 from simulation.runner import run_seed

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.protocol.job import WorkerSpec
+from headrace.protocol.messages.job import WorkerSpec
 from headrace.units import MIB
 from simulation.clock import Clock
 from simulation.cluster import Cluster

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from headrace.digests import hash_strings
 from headrace.errors import ManifestError
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources.audit import find_duplicates, run_audit
 from headrace.sources.manifest import open_manifest
 from tests.support.manifests import read_unique_rows, write_parquet_manifest

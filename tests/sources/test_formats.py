@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from headrace.errors import ManifestError
 from headrace.pipeline.readers import read_manifest
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources.resolution import resolve_uris
 from headrace.storage.uri import join_uri
 from tests.support.manifests import read_unique_rows

@@ -9,7 +9,7 @@ from pyroaring import BitMap
 
 from headrace.errors import ManifestError
 from headrace.pipeline.readers import from_items
-from headrace.protocol.source import ItemSource
+from headrace.protocol.messages.source import ItemSource
 from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
 from tests.support.manifests import read_fingerprint, read_unique_rows

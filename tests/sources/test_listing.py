@@ -1,7 +1,7 @@
 import pytest
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import FileSource, ManifestSource
+from headrace.protocol.messages.source import FileSource, ManifestSource
 from headrace.storage.store import open_store
 from tests.support.manifests import read_fingerprint, read_unique_rows
 

@@ -7,7 +7,7 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
 from headrace.storage.store import open_store

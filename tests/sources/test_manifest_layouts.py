@@ -9,7 +9,7 @@ from pyroaring import BitMap
 
 from headrace.errors import ManifestError
 from headrace.pipeline.readers import read_manifest
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources.listing import list_files
 from headrace.sources.manifest import open_manifest
 from headrace.storage.backends.bucket import locate_object

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources import pinning
 from headrace.sources.manifest import open_manifest
 from headrace.sources.manifest_files import pin_manifest

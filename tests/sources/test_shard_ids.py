@@ -8,7 +8,7 @@ from deltalake import DeltaTable
 import headrace as hr
 from headrace.cli.tables import audit_table
 from headrace.errors import ManifestError
-from headrace.protocol.source import WebDatasetSource
+from headrace.protocol.messages.source import WebDatasetSource
 from headrace.sources import webdataset
 from headrace.sources.columns import VERSION_COLUMN
 from headrace.sources.manifest import open_manifest

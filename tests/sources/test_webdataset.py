@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import WebDatasetSource
+from headrace.protocol.messages.source import WebDatasetSource
 from headrace.sources.webdataset import load_sample
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_store

@@ -5,8 +5,8 @@ import pytest
 import headrace as hr
 from headrace.errors import ManifestError
 from headrace.storage.failures import UnexpectedResponseError
-from headrace.table.job_result import check_no_result
-from headrace.table.table_store import TableStore
+from headrace.table.commit.job_result import check_no_result
+from headrace.table.delta.table_store import TableStore
 from tests.support.manifests import read_unique_rows
 
 

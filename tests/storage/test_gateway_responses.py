@@ -11,7 +11,7 @@ from urllib.parse import parse_qs, urlsplit
 import pytest
 
 from headrace.errors import ManifestError, StorageError
-from headrace.protocol.source import DeltaSource
+from headrace.protocol.messages.source import DeltaSource
 from headrace.sources.delta import pin_snapshot
 from headrace.sources.listing import list_files
 from headrace.storage.backends import bucket, http
@@ -26,8 +26,8 @@ from headrace.storage.fetch import download
 from headrace.storage.fetch.fetcher import Fetcher
 from headrace.storage.reader import read_without_readahead
 from headrace.storage.store import open_object, open_store
-from headrace.table.job_marker import MarkerCheck
-from headrace.table.table_store import TableStore
+from headrace.table.commit.job_marker import MarkerCheck
+from headrace.table.delta.table_store import TableStore
 from headrace.units import MIB
 from tests.support.fetching import fetch_all
 

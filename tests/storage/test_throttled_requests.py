@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 
 from headrace.storage.store import open_store
-from headrace.table.table_store import TableStore
+from headrace.table.delta.table_store import TableStore
 from headrace.units import MIB
 from tests.support.http_server import LoopbackServer
 

@@ -1,9 +1,9 @@
 """A synthetic status of a large running cluster."""
 
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.outcome import ErrorEntry
-from headrace.protocol.reports import StageCounters
-from headrace.protocol.status import ClusterStatus, JobStatus, StageStatus, WorkerStatus
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.outcome import ErrorEntry
+from headrace.protocol.messages.reports import StageCounters
+from headrace.protocol.messages.status import ClusterStatus, JobStatus, StageStatus, WorkerStatus
 from headrace.units import GIB
 
 

@@ -9,13 +9,13 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
-from headrace.protocol import control
-from headrace.protocol.failure import FailedInput, Failure
-from headrace.protocol.job import JobSpec, StageSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle, pack_input_ids
-from headrace.protocol.reports import StageCounters, StageReport
-from headrace.protocol.requests import SubmitJob
-from headrace.protocol.source import FileSource
+from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import FailedInput, Failure
+from headrace.protocol.messages.job import JobSpec, StageSpec, WorkerSpec
+from headrace.protocol.messages.outcome import Bundle, pack_input_ids
+from headrace.protocol.messages.reports import StageCounters, StageReport
+from headrace.protocol.messages.requests import SubmitJob
+from headrace.protocol.messages.source import FileSource
 
 RUN_ID = "job"
 STAGES = [

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import psutil
 
-from headrace.protocol.address import format_address
+from headrace.protocol.transport.address import format_address
 
 _SUPPORT_DIRECTORY = Path(__file__).parent
 _EXIT_TIMEOUT_S = 60

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyroaring import BitMap
 
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
 

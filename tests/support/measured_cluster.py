@@ -7,7 +7,7 @@ import deltalake
 import numpy as np
 
 from headrace import LocalCluster
-from headrace.table.inspection import TableSnapshot
+from headrace.table.reading.inspection import TableSnapshot
 from tests.support.clip_stages import compute_frame_value
 from tests.support.memory_sampler import MemorySampler
 

@@ -7,8 +7,8 @@ import json
 from pathlib import Path
 
 from headrace.cli import main
-from headrace.protocol import handshake, transport
-from headrace.protocol.transport import connect
+from headrace.protocol.transport import endpoints, handshake
+from headrace.protocol.transport.endpoints import connect
 
 
 def connect_through_proxy(address, *arguments):
@@ -16,6 +16,6 @@ def connect_through_proxy(address, *arguments):
 
 
 if __name__ == "__main__":
-    transport.connect = connect_through_proxy
+    endpoints.connect = connect_through_proxy
     handshake.is_loopback = lambda host: False
     main()

@@ -8,10 +8,10 @@ import pytest
 
 from headrace.coordinator.runtime import run_storage
 from headrace.errors import ManifestError
-from headrace.protocol.job import JobPosition
-from headrace.protocol.source import ManifestSource
-from headrace.table.job_order import read_position
-from headrace.table.table_store import TableStore
+from headrace.protocol.messages.job import JobPosition
+from headrace.protocol.messages.source import ManifestSource
+from headrace.table.commit.job_order import read_position
+from headrace.table.delta.table_store import TableStore
 from tests.support.coordinator_harness import build_job_spec
 from tests.support.table_runs import TWO_ROWS, run_job
 

@@ -9,13 +9,13 @@ import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from pyroaring import BitMap
 
-from headrace.protocol.outcome import Bundle, DataFile, ErrorEntry, pack_input_ids
+from headrace.protocol.messages.outcome import Bundle, DataFile, ErrorEntry, pack_input_ids
 from headrace.storage.store import get_delta_location, open_store
-from headrace.table.actions import build_schema_string
-from headrace.table.committer import TableCommitter
-from headrace.table.layout import build_data_path
-from headrace.table.pipelines import PipelineFingerprint
-from headrace.table.preparation import PreparedTable
+from headrace.table.commit.committer import TableCommitter
+from headrace.table.commit.pipelines import PipelineFingerprint
+from headrace.table.commit.preparation import PreparedTable
+from headrace.table.delta.actions import build_schema_string
+from headrace.table.delta.layout import build_data_path
 
 SCHEMA = build_schema_string({"input_id": "string", "row_index": "long", "value": "long"})
 

@@ -20,14 +20,14 @@ from deltalake import DeltaTable
 from headrace.coordinator.commands import Commit
 from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.runtime.run_storage import RunStorage
-from headrace.protocol.job import JobSpec, StageSpec
-from headrace.protocol.outcome import DataFile
-from headrace.protocol.source import ItemSource
-from headrace.table.actions import get_timestamp_ms
-from headrace.table.inspection import TableSnapshot
-from headrace.table.layout import build_data_path
-from headrace.table.table_store import TableStore
-from headrace.table.verification import verify_table
+from headrace.protocol.messages.job import JobSpec, StageSpec
+from headrace.protocol.messages.outcome import DataFile
+from headrace.protocol.messages.source import ItemSource
+from headrace.table.delta.actions import get_timestamp_ms
+from headrace.table.delta.layout import build_data_path
+from headrace.table.delta.table_store import TableStore
+from headrace.table.maintenance.verification import verify_table
+from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.writing.bundles import build_bundle
 from headrace.table.writing.statistics import encode_statistics
 from tests.support.table_jobs import SCHEMA, build_error, read_columns, read_error_ids

@@ -4,7 +4,7 @@ import socket
 import threading
 from contextlib import suppress
 
-from headrace.protocol.address import format_address, parse_address
+from headrace.protocol.transport.address import format_address, parse_address
 
 
 class Direction:

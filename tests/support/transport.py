@@ -6,7 +6,7 @@ import functools
 
 import uvloop
 
-from headrace.protocol.transport import listen
+from headrace.protocol.transport.endpoints import listen
 
 
 def run_on_uvloop(test):

@@ -1,9 +1,9 @@
 """Drives the state machine of one worker, with scripted executors and one scripted peer."""
 
-from headrace.protocol import control, peer
-from headrace.protocol.executor import Ready, RunTask, TaskDone
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages import control, peer
+from headrace.protocol.messages.executor import Ready, RunTask, TaskDone
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import MIB
 from headrace.worker import events

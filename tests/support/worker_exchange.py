@@ -2,7 +2,7 @@
 
 from pyroaring import BitMap
 
-from headrace.protocol import control
+from headrace.protocol.messages import control
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness
 
 

@@ -5,9 +5,9 @@ from contextlib import ExitStack, closing
 
 import pyarrow.parquet as pq
 
-from headrace.protocol.executor import AttemptDropped, BundleWritten
+from headrace.protocol.messages.executor import AttemptDropped, BundleWritten
 from headrace.storage.store import open_store
-from headrace.table.job_marker import build_marker_path
+from headrace.table.commit.job_marker import build_marker_path
 from headrace.table.writing.events import AttemptRejected
 from headrace.table.writing.writer import BundleWriter
 from headrace.units import GIB, MIB

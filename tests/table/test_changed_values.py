@@ -8,8 +8,8 @@ from deltalake import DeltaTable, write_deltalake
 
 import headrace as hr
 from headrace.errors import TableError
-from headrace.table.deletion import delete_inputs
-from headrace.table.verification import verify_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.verification import verify_table
 from tests.support.table_runs import ERROR, TWO_ROWS, assert_current, run_job
 from tests.support.writer_driver import WriterFactory, write_files
 

@@ -20,8 +20,8 @@ from hypothesis import strategies as st
 
 from headrace.batch.columns import Columns
 from headrace.errors import StageOutputError, TableError
-from headrace.table.column_types import format_type
-from headrace.table.schema import decode_schema, has_retyped_columns, merge_schemas
+from headrace.table.schema.column_types import format_type
+from headrace.table.schema.table_schema import decode_schema, has_retyped_columns, merge_schemas
 from headrace.table.writing.retyping import convert_rows, needs_conversion
 from tests.support.table_jobs import start_job
 from tests.support.writer_driver import WriterFactory
@@ -364,5 +364,6 @@ def test_later_job_converts_exact_values_to_the_table_types(factory):
 
 
 def test_schema_module_imports_neither_numpy_nor_arrow():
-    script = "import sys, headrace.table.schema; print({'numpy', 'pyarrow'} & set(sys.modules))"
+    module = "headrace.table.schema.table_schema"
+    script = f"import sys, {module}; print({{'numpy', 'pyarrow'}} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "set()\n"

@@ -15,9 +15,10 @@ from pyroaring import BitMap
 from headrace.errors import FencedError, TableError
 from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import StoreAccessError, StoreUnavailableError
-from headrace.table import record_chain, table_store
-from headrace.table.committer import Progress, Totals
-from headrace.table.inspection import TableSnapshot
+from headrace.table.commit import record_chain
+from headrace.table.commit.committer import Progress, Totals
+from headrace.table.delta import table_store
+from headrace.table.reading.inspection import TableSnapshot
 from tests.support.table_jobs import (
     assert_outcomes,
     build_rows,

@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.errors import FencedError, TableError
-from headrace.table import error_table, record_chain
-from headrace.table.actions import build_schema_string
-from headrace.table.committer import Progress, Totals
-from headrace.table.inspection import TableSnapshot
-from headrace.table.job_marker import build_marker_path
+from headrace.table.commit import error_table, record_chain
+from headrace.table.commit.committer import Progress, Totals
+from headrace.table.commit.job_marker import build_marker_path
+from headrace.table.delta.actions import build_schema_string
+from headrace.table.reading.inspection import TableSnapshot
 from tests.support.table_jobs import (
     SCHEMA,
     assert_outcomes,
@@ -62,9 +62,9 @@ def test_polars_and_duckdb_read_the_output(tmp_path):
 def test_job_on_a_new_table_imports_no_heavy_library(tmp_path):
     script = """
 import sys
-from headrace.table.committer import Progress, TableCommitter
-from headrace.table.pipelines import PipelineFingerprint
-from headrace.table.preparation import PreparedTable
+from headrace.table.commit.committer import Progress, TableCommitter
+from headrace.table.commit.pipelines import PipelineFingerprint
+from headrace.table.commit.preparation import PreparedTable
 committer = TableCommitter.open(
     PreparedTable(sys.argv[1]),
     job_id="job",

@@ -10,12 +10,14 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from headrace.errors import TableError
-from headrace.table import compaction, data_files, reconciliation, rewriting
-from headrace.table.compaction import CompactionResult, compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.delta_log import DeltaLog
-from headrace.table.lookup import read_outputs
-from headrace.table.maintenance import vacuum_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.delta.delta_log import DeltaLog
+from headrace.table.maintenance import compaction, rewriting
+from headrace.table.maintenance.compaction import CompactionResult, compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.reading import data_files
+from headrace.table.reading.lookup import read_outputs
+from headrace.table.repair import reconciliation
 from tests.support.table_jobs import clean_log
 from tests.support.table_runs import (
     ERROR,

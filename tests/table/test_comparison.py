@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from headrace.table.comparison import Output, compare_outputs
+from headrace.table.replay.comparison import Output, compare_outputs
 
 VECTORS = np.random.default_rng(0).normal(size=(5, 64))
 

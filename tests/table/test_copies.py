@@ -8,9 +8,9 @@ import pytest
 from deltalake import DeltaTable
 
 from headrace.errors import TableError
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.maintenance import vacuum_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
 from tests.support.table_jobs import start_job
 from tests.support.table_runs import (
     ERROR,

@@ -8,8 +8,8 @@ import pytest
 
 from headrace.batch.columns import Columns
 from headrace.errors import ConfigurationError, TableError
-from headrace.table.column_types import ColumnTypeError
-from headrace.table.schema import get_declaration, has_retyped_columns, merge_schemas
+from headrace.table.schema.column_types import ColumnTypeError
+from headrace.table.schema.table_schema import get_declaration, has_retyped_columns, merge_schemas
 from headrace.table.writing.declaration import (
     check_stored_values,
     decode_declared_fields,

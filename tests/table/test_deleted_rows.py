@@ -9,10 +9,10 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.ownership import OwnedTable
-from headrace.table.verification import verify_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.commit.ownership import OwnedTable
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.verification import verify_table
 from tests.support.table_jobs import clean_log
 from tests.support.table_runs import (
     ERROR,

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from headrace.sources.result_reader import _convert_column
-from headrace.table import data_files
+from headrace.table.reading import data_files
 from headrace.table.writing.declaration import encode_declared_schema
 from tests.support.writer_driver import WriterFactory
 

@@ -5,11 +5,11 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from headrace.errors import TableError
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.output_listing import OutputListing, pin_outputs
-from headrace.table.table_store import TableStore
-from headrace.table.verification import verify_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.delta.table_store import TableStore
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.verification import verify_table
+from headrace.table.reading.output_listing import OutputListing, pin_outputs
 from tests.support.table_runs import (
     ERROR,
     NO_ROWS,

@@ -10,10 +10,10 @@ from deltalake import DeltaTable
 from msgspec.structs import replace
 
 from headrace import partitions
-from headrace.table import id_join
-from headrace.table.committer import Totals
-from headrace.table.inspection import TableSnapshot, group_errors
-from headrace.table.verification import Violation, verify_table
+from headrace.table.commit.committer import Totals
+from headrace.table.index import id_join
+from headrace.table.maintenance.verification import Violation, verify_table
+from headrace.table.reading.inspection import TableSnapshot, group_errors
 from tests.support.table_jobs import (
     build_error,
     build_rows,

@@ -12,14 +12,14 @@ from msgspec.structs import replace
 
 import headrace as hr
 from headrace.errors import FencedError, TableError
-from headrace.protocol.job import JobPosition, StageSpec
-from headrace.table.compaction import compact_table
-from headrace.table.job_fence import fence_job
-from headrace.table.job_marker import build_marker_path
-from headrace.table.job_order import backdate_position, read_position
-from headrace.table.job_result import JobEndedError, check_no_result, write_result
-from headrace.table.pipelines import PipelineFingerprint, select_revision
-from headrace.table.table_store import CommitGuard, TableStore
+from headrace.protocol.messages.job import JobPosition, StageSpec
+from headrace.table.commit.job_fence import fence_job
+from headrace.table.commit.job_marker import build_marker_path
+from headrace.table.commit.job_order import backdate_position, read_position
+from headrace.table.commit.job_result import JobEndedError, check_no_result, write_result
+from headrace.table.commit.pipelines import PipelineFingerprint, select_revision
+from headrace.table.delta.table_store import CommitGuard, TableStore
+from headrace.table.maintenance.compaction import compact_table
 from tests.support.coordinator_harness import build_job_spec
 from tests.support.table_runs import THREE_ROWS, TWO_ROWS, TableRun, assert_current, run_job
 
@@ -90,7 +90,7 @@ def test_fast_clock_does_not_make_a_job_the_later_submission(tmp_path, monkeypat
     position = replace(submit_job(tmp_path), submit_time_s=time.time() + 3600 - 600)
     run_job(tmp_path, NEW, position=submit_job(tmp_path))
     clock = SimpleNamespace(time=lambda: time.time() + 3600)
-    monkeypatch.setattr("headrace.table.job_order.time", clock)
+    monkeypatch.setattr("headrace.table.commit.job_order.time", clock)
 
     with pytest.raises(FencedError):
         run_job(tmp_path, OLD, position=position)

@@ -7,10 +7,10 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.maintenance import vacuum_table
-from headrace.table.verification import verify_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.maintenance.verification import verify_table
 from tests.support.table_runs import TWO_ROWS, TableRun, assert_current, run_job
 from tests.support.writer_driver import WriterFactory, write_files
 

@@ -10,13 +10,15 @@ from deltalake import DeltaTable
 
 from headrace.errors import ConfigurationError, TableError
 from headrace.storage.store import open_store
-from headrace.table import checkpoint, maintenance, record_chain
-from headrace.table.actions import build_properties_action
-from headrace.table.compaction import CompactionResult, compact_table
-from headrace.table.delta_log import DeltaLog
-from headrace.table.maintenance import vacuum_table
-from headrace.table.table_store import TableStore
-from headrace.table.verification import verify_table
+from headrace.table.commit import record_chain
+from headrace.table.delta import checkpoint
+from headrace.table.delta.actions import build_properties_action
+from headrace.table.delta.delta_log import DeltaLog
+from headrace.table.delta.table_store import TableStore
+from headrace.table.maintenance import vacuum
+from headrace.table.maintenance.compaction import CompactionResult, compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.maintenance.verification import verify_table
 from tests.support.table_jobs import (
     assert_outcomes,
     build_rows,
@@ -156,7 +158,7 @@ def test_vacuum_defaults_to_the_retention_of_the_table(
         properties = {"delta.deletedFileRetentionDuration": retention}
         log.try_append("ALTER", [build_properties_action(log.get_metadata(), properties)])
     later_ms = (time.time() + 8 * 86_400) * 1000
-    monkeypatch.setattr(maintenance, "get_timestamp_ms", lambda: later_ms)
+    monkeypatch.setattr(vacuum, "get_timestamp_ms", lambda: later_ms)
 
     assert len(vacuum_table(tmp_path)) == expected_count
 

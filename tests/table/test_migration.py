@@ -13,11 +13,11 @@ from deltalake import DeltaTable
 
 import headrace as hr
 from headrace.errors import TableError
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.maintenance import vacuum_table
-from headrace.table.records import Totals
-from headrace.table.verification import verify_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.commit.records import Totals
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.maintenance.verification import verify_table
 from tests.support.table_jobs import compare_ids, open_committer, read_columns, read_error_ids
 from tests.support.table_runs import crash_after_writes, expire_transactions
 

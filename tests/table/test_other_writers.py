@@ -9,11 +9,11 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from headrace.errors import TableError
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.lookup import read_outputs
-from headrace.table.maintenance import vacuum_table
-from headrace.table.verification import verify_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.maintenance.verification import verify_table
+from headrace.table.reading.lookup import read_outputs
 from tests.support.table_runs import (
     ERROR,
     NO_ROWS,

@@ -5,8 +5,8 @@ import time
 from contextlib import closing
 
 from headrace.storage.store import open_store
-from headrace.table import preparation
-from headrace.table.preparation import TablePrefetch
+from headrace.table.commit import preparation
+from headrace.table.commit.preparation import TablePrefetch
 from tests.support.table_jobs import assert_outcomes, commit_positions, start_job
 
 

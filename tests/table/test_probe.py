@@ -3,8 +3,8 @@
 import pytest
 
 from headrace.errors import TableError
-from headrace.table import probe
-from headrace.table.table_store import TableStore
+from headrace.table.delta import probe
+from headrace.table.delta.table_store import TableStore
 
 
 @pytest.mark.parametrize("time_limit_s", [60, 0])

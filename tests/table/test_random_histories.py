@@ -8,11 +8,11 @@ import pytest
 from deltalake import DeltaTable
 
 from headrace.errors import TableError
-from headrace.table import record_chain
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.lookup import read_outputs
-from headrace.table.maintenance import vacuum_table
+from headrace.table.commit import record_chain
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.reading.lookup import read_outputs
 from tests.support.table_jobs import clean_log
 from tests.support.table_runs import (
     TableRun,

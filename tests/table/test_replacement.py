@@ -10,12 +10,12 @@ from pyroaring import BitMap
 
 from headrace.coordinator.commands import Commit
 from headrace.errors import ConfigurationError, FencedError, TableError
-from headrace.table import data_files
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.lookup import read_outputs
-from headrace.table.maintenance import vacuum_table
-from headrace.table.verification import verify_table
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.maintenance.verification import verify_table
+from headrace.table.reading import data_files
+from headrace.table.reading.lookup import read_outputs
 from tests.support.table_jobs import (
     assert_outcomes,
     commit_positions,

@@ -4,7 +4,7 @@ from contextlib import closing
 
 import pytest
 
-from headrace.table.job_result import read_job_totals
+from headrace.table.commit.job_result import read_job_totals
 from tests.support.table_runs import ERROR, TWO_ROWS, TableRun, run_job
 
 

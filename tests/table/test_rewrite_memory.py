@@ -10,11 +10,12 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, QueryBuilder
 
-from headrace.table import compaction, data_files
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.lookup import read_outputs
-from headrace.table.table_store import TableStore
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.delta.table_store import TableStore
+from headrace.table.maintenance import compaction
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.reading import data_files
+from headrace.table.reading.lookup import read_outputs
 from headrace.units import KIB
 from tests.support.writer_driver import WriterFactory, write_files
 

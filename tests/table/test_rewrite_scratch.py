@@ -10,11 +10,11 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.protocol.rewrite import RewriteTask
+from headrace.protocol.messages.rewrite import RewriteTask
 from headrace.storage.store import get_delta_location
-from headrace.table.data_files import open_file
-from headrace.table.rewriting import execute_rewrite
-from headrace.table.table_store import TableStore
+from headrace.table.delta.table_store import TableStore
+from headrace.table.maintenance.rewriting import execute_rewrite
+from headrace.table.reading.data_files import open_file
 from headrace.units import MIB
 
 LIMIT_BYTES = 16 * MIB

@@ -9,13 +9,14 @@ import pytest
 
 from headrace import partitions
 from headrace.storage.failures import StoreAccessError
-from headrace.table import manifest_join, record_chain, upkeep
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
+from headrace.table.commit import manifest_join, record_chain
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.delta.table_store import TableStore
 from headrace.table.index import rows, search, sorted_file
 from headrace.table.index.parts import update_index
-from headrace.table.lookup import read_outputs
-from headrace.table.table_store import TableStore
+from headrace.table.maintenance import upkeep
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.reading.lookup import read_outputs
 from tests.support.table_jobs import clean_log
 from tests.support.table_runs import (
     THREE_ROWS,

@@ -8,9 +8,9 @@ import pyarrow.dataset as ds
 import pytest
 from deltalake import DeltaTable
 
-from headrace.table import compaction
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance import compaction
+from headrace.table.maintenance.compaction import compact_table
 from tests.support.table_jobs import clean_log
 from tests.support.writer_driver import WriterFactory, write_files
 

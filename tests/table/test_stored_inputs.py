@@ -8,14 +8,14 @@ import zoneinfo
 import pytest
 
 from headrace.batch.omitted_value import OmittedValue
-from headrace.protocol.job import InputRecord
-from headrace.table.stored_inputs import (
+from headrace.protocol.messages.job import InputRecord
+from headrace.table.delta.table_store import TableStore
+from headrace.table.replay.stored_inputs import (
     StoredInputs,
     build_stored_input,
     read_stored_inputs,
     write_stored_inputs,
 )
-from headrace.table.table_store import TableStore
 
 NOON = datetime.datetime(2024, 5, 6, 12)
 

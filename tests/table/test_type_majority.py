@@ -9,11 +9,11 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.errors import TableError
-from headrace.protocol.outcome import TypeCheck
-from headrace.table.actions import build_schema_string
-from headrace.table.compaction import compact_table
-from headrace.table.conflicts import ColumnRetypedError, count_conflicts
-from headrace.table.verification import verify_table
+from headrace.protocol.messages.outcome import TypeCheck
+from headrace.table.delta.actions import build_schema_string
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.verification import verify_table
+from headrace.table.schema.conflicts import ColumnRetypedError, count_conflicts
 from tests.support.table_jobs import open_committer, start_job
 from tests.support.table_runs import crash_after_writes
 from tests.support.writer_driver import WriterFactory

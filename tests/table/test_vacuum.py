@@ -9,11 +9,11 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 
-from headrace.table import compaction, maintenance
-from headrace.table.compaction import CompactionResult, compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.maintenance import vacuum_table
-from headrace.table.record_chain import RecordChain
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.commit.record_chain import RecordChain
+from headrace.table.maintenance import compaction, vacuum
+from headrace.table.maintenance.compaction import CompactionResult, compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
 from tests.support.table_jobs import clean_log, start_job, write_bundle
 from tests.support.table_runs import TWO_ROWS, assert_current, list_live_files, run_job
 
@@ -35,7 +35,7 @@ def list_stored_ids(table):
 
 def advance_clock(monkeypatch, day_count):
     time_ms = int((time.time() + day_count * DAY_S) * 1000)
-    monkeypatch.setattr(maintenance, "get_timestamp_ms", lambda: time_ms)
+    monkeypatch.setattr(vacuum, "get_timestamp_ms", lambda: time_ms)
 
 
 @pytest.mark.parametrize("merge_files", [compact_table, lambda t: DeltaTable(t).optimize.compact()])

@@ -10,9 +10,9 @@ import polars
 import pytest
 from deltalake import DeltaTable
 
-from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
-from headrace.table.lookup import read_outputs
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.reading.lookup import read_outputs
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "void_columns"
 ROW = {"row_index": 0, "label": None, "boxes": [], "face": {"age": 1, "mood": None}}

@@ -14,8 +14,8 @@ from pyroaring import BitMap
 
 from headrace.batch.columns import Columns
 from headrace.batch.sequence import extend_path
-from headrace.protocol.executor import BundleReplaced
-from headrace.protocol.outcome import unpack_input_ids
+from headrace.protocol.messages.executor import BundleReplaced
+from headrace.protocol.messages.outcome import unpack_input_ids
 from headrace.storage.failures import StoreAccessError
 from headrace.table.writing.writer import Attempt
 from headrace.units import KIB, MIB

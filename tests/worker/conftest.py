@@ -1,7 +1,7 @@
 import pytest
 
-from headrace.protocol.control import StartRun
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.control import StartRun
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow

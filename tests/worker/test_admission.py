@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 
 

@@ -2,10 +2,10 @@
 
 import pytest
 
-from headrace.protocol.control import StartRun
-from headrace.protocol.executor import RunTask, TaskDone
-from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.control import StartRun
+from headrace.protocol.messages.executor import RunTask, TaskDone
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.segment import Segment
 from headrace.units import GIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow

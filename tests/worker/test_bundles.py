@@ -2,9 +2,9 @@
 
 import pytest
 
-from headrace.protocol.executor import BundleWritten
-from headrace.protocol.failure import Failure
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.executor import BundleWritten
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.segment import Segment
 from headrace.table.writing.bundles import build_bundle
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.execution.bundles import BundleTracker

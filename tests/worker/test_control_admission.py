@@ -1,7 +1,7 @@
 from pyroaring import BitMap
 
-from headrace.protocol import control
-from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages import control
+from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
 from headrace.units import MIB
 from headrace.worker.commands import WriteArena
 from headrace.worker.state import WorkerState

@@ -3,9 +3,9 @@
 import pytest
 from pyroaring import BitMap
 
-from headrace.protocol import control
-from headrace.protocol.executor import Ready, RunTask, TaskDone
-from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages import control
+from headrace.protocol.messages.executor import Ready, RunTask, TaskDone
+from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import MIB
 from headrace.worker import events

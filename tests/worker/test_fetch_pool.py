@@ -1,6 +1,6 @@
 """The fetch pool limits the requests in flight."""
 
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.segment import Segment
 
 
 def test_each_row_of_one_input_counts_as_a_request(pools):

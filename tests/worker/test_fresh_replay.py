@@ -3,9 +3,9 @@
 import pytest
 from pyroaring import BitMap
 
-from headrace.protocol import control
-from headrace.protocol.executor import RunTask
-from headrace.protocol.job import InputRecord, StageSpec
+from headrace.protocol.messages import control
+from headrace.protocol.messages.executor import RunTask
+from headrace.protocol.messages.job import InputRecord, StageSpec
 from headrace.worker import events
 from tests.support.worker_driver import WorkerDriver
 

@@ -3,9 +3,9 @@
 import pytest
 from pyroaring import BitMap
 
-from headrace.protocol import control, executor, peer
-from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages import control, executor, peer
+from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker import commands, events
 from headrace.worker.execution.lease_buffer import _order_inputs

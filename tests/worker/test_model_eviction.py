@@ -2,9 +2,9 @@
 
 import pytest
 
-from headrace.protocol.control import GrantLease
-from headrace.protocol.executor import RunTask
-from headrace.protocol.job import InputRecord, StageSpec
+from headrace.protocol.messages.control import GrantLease
+from headrace.protocol.messages.executor import RunTask
+from headrace.protocol.messages.job import InputRecord, StageSpec
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation

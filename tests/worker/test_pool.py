@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.protocol.control import StartRun
-from headrace.protocol.executor import TaskDone
-from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.control import StartRun
+from headrace.protocol.messages.executor import TaskDone
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import LinkTable

@@ -1,7 +1,7 @@
 """Executors start before the coordinator has opened the manifest and table."""
 
-from headrace.protocol.control import Heartbeat, RequestLease, StartRun
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.control import Heartbeat, RequestLease, StartRun
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.units import MIB
 from headrace.worker.commands import SendToCoordinator, StartExecutor
 from headrace.worker.events import Tick

@@ -1,4 +1,4 @@
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker.execution.queue import SegmentQueue
 

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from headrace.batch.sequence import extend_path
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.segment import Segment
 from headrace.worker.execution.reordering import ReorderQueue
 
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from headrace.protocol.failure import Failure
+from headrace.protocol.messages.failure import Failure
 from headrace.worker.execution.failures import ExecutorReplacement
 
 FAILURE = Failure(stage="embed", error_type="RuntimeError", message="", success_age_s=5)

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from headrace.protocol.control import SHARE_GRACE_S
+from headrace.protocol.messages.control import SHARE_GRACE_S
 from headrace.worker.call_shares import CallShares
 
 WATCHDOG_PROGRAM = """

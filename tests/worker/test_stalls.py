@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.protocol.control import AssignPeers, GrantLease, Heartbeat, Peer, StartRun
-from headrace.protocol.executor import Ready, RunTask, TaskDone
-from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages.control import AssignPeers, GrantLease, Heartbeat, Peer, StartRun
+from headrace.protocol.messages.executor import Ready, RunTask, TaskDone
+from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor

@@ -1,8 +1,8 @@
 """Which offers of rows a worker accepts."""
 
-from headrace.protocol.control import Peer
-from headrace.protocol.peer import RequestCredit
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.control import Peer
+from headrace.protocol.messages.peer import RequestCredit
+from headrace.protocol.messages.segment import Segment
 from headrace.worker.exchange.links import Link, LinkTable
 from headrace.worker.exchange.transfers import Receiver
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from headrace.protocol.control import GrantLease
-from headrace.protocol.executor import (
+from headrace.protocol.messages.control import GrantLease
+from headrace.protocol.messages.executor import (
     BundleWritten,
     CloseBundle,
     EmitBlock,
@@ -11,9 +11,9 @@ from headrace.protocol.executor import (
     RequestBlock,
     RunTask,
 )
-from headrace.protocol.job import InputRecord, StageSpec
-from headrace.protocol.peer import GrantCredit, RefuseCredit, ReturnCredit
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.job import InputRecord, StageSpec
+from headrace.protocol.messages.peer import GrantCredit, RefuseCredit, ReturnCredit
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.table.writing.bundles import build_bundle
 from headrace.units import MIB

@@ -15,7 +15,7 @@ from headrace.batch.columns import Columns, Record
 from headrace.batch.foreign import dump_values
 from headrace.batch.framing import RECORD_HEADER, align_size, frame_values
 from headrace.errors import HeadraceError, ProtocolError
-from headrace.protocol.job import SCRIPT_MODULE_NAMES
+from headrace.protocol.messages.job import SCRIPT_MODULE_NAMES
 
 # Smaller byte strings cost less inside the pickle than as buffers.
 _MIN_BUFFER_BYTES = 4096

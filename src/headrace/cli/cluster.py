@@ -17,8 +17,8 @@ from headrace.cli import options
 from headrace.cli.dashboard import DASHBOARD_VARIABLE, dashboard_option, serve_dashboard
 from headrace.client import machine
 from headrace.client.process import exit_with_parent
-from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
-from headrace.protocol.security import TOKEN_VARIABLE, Security, read_token
+from headrace.protocol.transport.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
+from headrace.protocol.transport.security import TOKEN_VARIABLE, Security, read_token
 from headrace.worker.runtime.options import WorkerOptions
 
 logger = logging.getLogger(__name__)

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from headrace.protocol.security import Security
+from headrace.protocol.transport.security import Security
 
 if TYPE_CHECKING:
     from headrace.dashboard.server import StatusSource

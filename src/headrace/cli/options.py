@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 
 from headrace.errors import ConfigurationError
-from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
+from headrace.protocol.transport.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
 from headrace.units import parse_size
 
 

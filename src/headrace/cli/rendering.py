@@ -14,7 +14,7 @@ from rich.text import Text
 
 from headrace.cli.terminal import print_text
 from headrace.client.output import escape_control_characters, format_log_record, print_notice
-from headrace.protocol.status import (
+from headrace.protocol.messages.status import (
     ROUTINE_EVENT_KINDS,
     ClusterStatus,
     HistoryEvent,

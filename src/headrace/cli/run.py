@@ -23,9 +23,9 @@ from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interrupti
 from headrace.client.client import Client
 from headrace.client.output import print_notice
 from headrace.errors import JobFailedError
-from headrace.protocol.address import ADDRESS_VARIABLE
-from headrace.protocol.job import OnChange
-from headrace.protocol.status import JobStatus
+from headrace.protocol.messages.job import OnChange
+from headrace.protocol.messages.status import JobStatus
+from headrace.protocol.transport.address import ADDRESS_VARIABLE
 
 RESUME_MESSAGE = "Committed inputs are saved, and the same command resumes the job."
 

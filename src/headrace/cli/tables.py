@@ -19,9 +19,9 @@ from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interrupti
 from headrace.client.client import Client
 from headrace.client.output import print_notice
 from headrace.errors import ConfigurationError
-from headrace.protocol.job import Compaction, Deletion, JobSpec, StageSpec
-from headrace.protocol.source import ItemSource, ManifestSource, SourceSpec
-from headrace.protocol.status import JobStatus
+from headrace.protocol.messages.job import Compaction, Deletion, JobSpec, StageSpec
+from headrace.protocol.messages.source import ItemSource, ManifestSource, SourceSpec
+from headrace.protocol.messages.status import JobStatus
 from headrace.storage.uri import normalize_uri, redact_input_id
 
 
@@ -70,7 +70,7 @@ def _run_maintenance_job(
 @click.option("--json", "as_json", is_flag=True, help="Print all entries, with unredacted ids.")
 def show_errors(target: _Target, show_traceback: bool, as_json: bool) -> None:
     """List a table's error entries, grouped by cause."""
-    from headrace.table.inspection import TableSnapshot, group_errors
+    from headrace.table.reading.inspection import TableSnapshot, group_errors
 
     if as_json:
         for entry in TableSnapshot(target.table_uri).iterate_error_entries():
@@ -118,7 +118,7 @@ def verify_output(
 def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None = None) -> ExitCode:
     """Verify the table against the inputs of `source`, and print the result."""
     from headrace.sources.manifest import open_manifest
-    from headrace.table.verification import verify_table
+    from headrace.table.maintenance.verification import verify_table
 
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=scratch)))
@@ -173,7 +173,7 @@ def delete_rows(
 
     Ids without an outcome are listed, and the exit code is then 1. The others are still deleted.
     """
-    from headrace.table.deletion import delete_locally, describe_deletion
+    from headrace.table.commit.deletion import delete_locally, describe_deletion
 
     if not input_ids and id_file is None:
         raise click.UsageError("expected an INPUT_ID or --ids-from")
@@ -214,7 +214,7 @@ def compact_files(target: _Target, target_size: int, address: str | None, no_tls
         status = _run_maintenance_job(target.table_uri, Compaction(target_size), address, no_tls)
         print_text(status.message)
     else:
-        from headrace.table.compaction import compact_table
+        from headrace.table.maintenance.compaction import compact_table
 
         print_text(str(compact_table(target.table_uri, target_size_bytes=target_size)))
 
@@ -230,7 +230,7 @@ def compact_files(target: _Target, target_size: int, address: str | None, no_tls
 @click.option("--dry-run", is_flag=True, help="List the files instead of deleting them.")
 def vacuum_files(target: _Target, retention_hours: int, dry_run: bool) -> None:
     """Delete a table's unused files. It is safe during a job."""
-    from headrace.table.maintenance import vacuum_table
+    from headrace.table.maintenance.vacuum import vacuum_table
 
     paths = vacuum_table(target.table_uri, retention_hours=retention_hours, dry_run=dry_run)
     if dry_run:

@@ -9,11 +9,11 @@ from typing import TYPE_CHECKING
 from headrace.client.job import Job
 from headrace.client.rpc import RpcClient
 from headrace.errors import ConfigurationError, ProtocolError
-from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
-from headrace.protocol.job import JobSpec
-from headrace.protocol.requests import GetCluster, JobReply, SubmitJob, find_size_error
-from headrace.protocol.security import Security, read_token
-from headrace.protocol.status import ClusterStatus
+from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.requests import GetCluster, JobReply, SubmitJob, find_size_error
+from headrace.protocol.messages.status import ClusterStatus
+from headrace.protocol.transport.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
+from headrace.protocol.transport.security import Security, read_token
 
 if TYPE_CHECKING:
     from headrace.pipeline.builder import Pipeline

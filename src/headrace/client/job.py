@@ -13,7 +13,7 @@ from headrace.errors import (
     JobFailedError,
     StorageError,
 )
-from headrace.protocol.requests import (
+from headrace.protocol.messages.requests import (
     CancelJob,
     GetHistory,
     GetJob,
@@ -22,7 +22,7 @@ from headrace.protocol.requests import (
     SubmitJob,
     UnknownJob,
 )
-from headrace.protocol.status import JobHistory, JobStatus, LogRecord
+from headrace.protocol.messages.status import JobHistory, JobStatus, LogRecord
 
 _POLL_INTERVAL_S = 0.5
 _CANCELLATION_TIMEOUT_S = 20.0

@@ -17,9 +17,9 @@ from headrace.client.client import Client
 from headrace.client.process import NodeProcess, stop_processes
 from headrace.errors import ConfigurationError, JobFailedError
 from headrace.pipeline.stage import validate_count, validate_resources
-from headrace.protocol.address import DEFAULT_HOST, format_address, parse_address
-from headrace.protocol.job import StageSpec
-from headrace.protocol.security import TOKEN_VARIABLE
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.transport.address import DEFAULT_HOST, format_address, parse_address
+from headrace.protocol.transport.security import TOKEN_VARIABLE
 from headrace.units import parse_size
 
 logger = logging.getLogger(__name__)

@@ -2,7 +2,7 @@
 
 import sys
 
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages.status import LogRecord
 from headrace.protocol.text import escape_control_characters as escape_control_characters
 
 

@@ -8,12 +8,12 @@ from contextlib import contextmanager, suppress
 
 from headrace.client.output import print_notice
 from headrace.errors import AuthenticationError, ConfigurationError, CoordinatorUnreachableError
-from headrace.protocol.address import parse_address, split_addresses
-from headrace.protocol.blocking import BlockingChannel
-from headrace.protocol.framing import KEEPALIVE_INTERVAL_S, MAX_SILENT_INTERVALS
-from headrace.protocol.handshake import HANDSHAKE_TIMEOUT_S, Handshake
-from headrace.protocol.requests import LeaseNotice, Reply, Request, RequestRefused, Term
-from headrace.protocol.security import Security
+from headrace.protocol.messages.requests import LeaseNotice, Reply, Request, RequestRefused, Term
+from headrace.protocol.transport.address import parse_address, split_addresses
+from headrace.protocol.transport.blocking import BlockingChannel
+from headrace.protocol.transport.framing import KEEPALIVE_INTERVAL_S, MAX_SILENT_INTERVALS
+from headrace.protocol.transport.handshake import HANDSHAKE_TIMEOUT_S, Handshake
+from headrace.protocol.transport.security import Security
 
 _NOTICE_DELAY_S = 3.0
 _MIN_RETRY_DELAY_S = 0.02

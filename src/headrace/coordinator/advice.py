@@ -7,9 +7,9 @@ from collections.abc import Iterable
 from itertools import groupby
 from typing import NamedTuple
 
-from headrace.protocol.control import Heartbeat
-from headrace.protocol.job import StageSpec
-from headrace.protocol.status import StageStatus
+from headrace.protocol.messages.control import Heartbeat
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.status import StageStatus
 
 SATURATED_BUSY_SHARE = 0.6
 MEMORY_LIMITED_SHARE = 0.5

@@ -5,13 +5,17 @@ import math
 from msgspec import Struct
 from pyroaring import BitMap
 
-from headrace.protocol.control import MAX_ROW_SHARE, MAX_UNREQUESTED_ROW_SHARE, CoordinatorMessage
-from headrace.protocol.job import JobPosition, JobSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle, ErrorEntry, OutputFiles, TypeCheck
-from headrace.protocol.requests import Reply
-from headrace.protocol.rewrite import RewriteOutcome
-from headrace.protocol.source import ManifestSource
-from headrace.protocol.status import JobHistory, JobStatus, LogRecord
+from headrace.protocol.messages.control import (
+    MAX_ROW_SHARE,
+    MAX_UNREQUESTED_ROW_SHARE,
+    CoordinatorMessage,
+)
+from headrace.protocol.messages.job import JobPosition, JobSpec, WorkerSpec
+from headrace.protocol.messages.outcome import Bundle, ErrorEntry, OutputFiles, TypeCheck
+from headrace.protocol.messages.requests import Reply
+from headrace.protocol.messages.rewrite import RewriteOutcome
+from headrace.protocol.messages.source import ManifestSource
+from headrace.protocol.messages.status import JobHistory, JobStatus, LogRecord
 from headrace.units import MIB
 
 # The input records of one `GrantLease` stay below this size, unless there is only one.

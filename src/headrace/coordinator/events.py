@@ -3,13 +3,13 @@
 from msgspec import Struct, field
 from pyroaring import BitMap
 
-from headrace.protocol.control import WorkerMessage
-from headrace.protocol.job import JobPosition
-from headrace.protocol.outcome import ErrorEntry
-from headrace.protocol.requests import Request
-from headrace.protocol.rewrite import ReplacementGroup, RewriteTask
-from headrace.protocol.source import PinnedFile
-from headrace.protocol.status import JobStatus
+from headrace.protocol.messages.control import WorkerMessage
+from headrace.protocol.messages.job import JobPosition
+from headrace.protocol.messages.outcome import ErrorEntry
+from headrace.protocol.messages.requests import Request
+from headrace.protocol.messages.rewrite import ReplacementGroup, RewriteTask
+from headrace.protocol.messages.source import PinnedFile
+from headrace.protocol.messages.status import JobStatus
 
 TICK_INTERVAL_S = 0.1
 

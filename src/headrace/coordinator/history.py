@@ -6,8 +6,8 @@ from collections.abc import Callable
 from copy import copy
 from dataclasses import dataclass
 
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.status import (
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.status import (
     EventKind,
     HistoryEvent,
     InputLosses,

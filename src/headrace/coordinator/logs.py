@@ -6,8 +6,8 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from headrace.protocol.failure import Failure
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.status import LogRecord
 from headrace.protocol.truncation import truncate_middle
 from headrace.storage.uri import redact_input_id, redact_text
 

@@ -24,9 +24,15 @@ from headrace.coordinator.scheduling.allocation import JobDemand, WorkerOffer, a
 from headrace.coordinator.scheduling.jobs import Job, JobQueue, Waiter, find_spec_error
 from headrace.coordinator.scheduling.membership import describe_unserved_stage
 from headrace.coordinator.worker_registry import OpenJob, Worker, WorkerRegistry
-from headrace.protocol import requests
-from headrace.protocol.control import Heartbeat, Register, ReportIdle, RunMessage, WorkerMessage
-from headrace.protocol.status import ClusterStatus, JobHistory, JobState, JobStatus
+from headrace.protocol.messages import requests
+from headrace.protocol.messages.control import (
+    Heartbeat,
+    Register,
+    ReportIdle,
+    RunMessage,
+    WorkerMessage,
+)
+from headrace.protocol.messages.status import ClusterStatus, JobHistory, JobState, JobStatus
 
 # After a restart, workers get this long to report their leases before any input is leased.
 RECOVERY_DELAY_S = 1.5

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.statistics import UNRESPONSIVE_S
-from headrace.protocol.control import Heartbeat, ReturnInputs
-from headrace.protocol.framing import KEEPALIVE_INTERVAL_S, MAX_PARTITIONED_INTERVALS
-from headrace.protocol.status import EventKind, WorkerLifecycle
+from headrace.protocol.messages.control import Heartbeat, ReturnInputs
+from headrace.protocol.messages.status import EventKind, WorkerLifecycle
+from headrace.protocol.transport.framing import KEEPALIVE_INTERVAL_S, MAX_PARTITIONED_INTERVALS
 from headrace.storage.failures import OUTAGE_NOTICE
 
 # Above the intervals at which a continuing fault is reported again.

@@ -33,10 +33,10 @@ from headrace.coordinator.scheduling.pairing import Pairing
 from headrace.coordinator.scheduling.partitions import PartitionMonitor
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.coordinator.scheduling.worker_limit import WorkerLimit
-from headrace.protocol import control
-from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.outcome import ErrorEntry
-from headrace.protocol.status import JobState, JobStatus, WorkerStatus
+from headrace.protocol.messages import control
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.outcome import ErrorEntry
+from headrace.protocol.messages.status import JobState, JobStatus, WorkerStatus
 
 # A new job fails if workers are connected for this long and none was ever able to run a stage.
 UNSERVED_STAGE_TIMEOUT_S = 30.0

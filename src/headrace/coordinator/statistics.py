@@ -8,10 +8,10 @@ from dataclasses import dataclass
 from msgspec.structs import astuple
 
 from headrace.coordinator.advice import GainTotals, add_gains, describe_bottleneck
-from headrace.protocol.control import Heartbeat
-from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.reports import StageCounters, StageReport
-from headrace.protocol.status import StageStatus
+from headrace.protocol.messages.control import Heartbeat
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.reports import StageCounters, StageReport
+from headrace.protocol.messages.status import StageStatus
 
 # A sample visits every worker, so a large cluster takes fewer of them.
 MIN_SAMPLE_INTERVAL_S = 0.5

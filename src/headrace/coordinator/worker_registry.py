@@ -14,9 +14,9 @@ from headrace.coordinator.observer import RunObserver
 from headrace.coordinator.run import Run
 from headrace.coordinator.scheduling.allocation import WorkerOffer
 from headrace.coordinator.scheduling.jobs import Job
-from headrace.protocol import control
-from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.status import WorkerLifecycle, WorkerStatus
+from headrace.protocol.messages import control
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.status import WorkerLifecycle, WorkerStatus
 
 # A worker that moves to another job finishes its running inputs for this long.
 MOVE_GRACE_S = 4.0

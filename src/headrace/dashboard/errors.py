@@ -4,7 +4,7 @@ import threading
 
 from msgspec import json
 
-from headrace.protocol.status import JobStatus
+from headrace.protocol.messages.status import JobStatus
 from headrace.storage.uri import redact_input_id
 
 MAX_EXAMPLE_COUNT = 1000
@@ -18,7 +18,7 @@ class ErrorBrowser:
 
     def encode_groups(self, job: JobStatus, search: str, example_count: int) -> bytes:
         """Return the groups that match `search` as JSON, or raise `HeadraceError`."""
-        from headrace.table.inspection import group_errors  # It loads pyarrow.
+        from headrace.table.reading.inspection import group_errors  # It loads pyarrow.
 
         example_count = min(example_count, MAX_EXAMPLE_COUNT)
         # No result is cached, because a job on another cluster may have repaired entries.

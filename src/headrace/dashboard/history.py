@@ -2,7 +2,7 @@
 
 import math
 
-from headrace.protocol.status import WorkerStatus
+from headrace.protocol.messages.status import WorkerStatus
 
 SAMPLE_INTERVAL_S = 1.0
 SAMPLE_COUNT = 300

@@ -8,7 +8,13 @@ from typing import get_args
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from headrace.protocol.status import INCIDENT_KINDS, ClusterStatus, EventKind, JobState, JobStatus
+from headrace.protocol.messages.status import (
+    INCIDENT_KINDS,
+    ClusterStatus,
+    EventKind,
+    JobState,
+    JobStatus,
+)
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

@@ -18,9 +18,9 @@ from headrace.dashboard import metrics
 from headrace.dashboard.errors import ErrorBrowser
 from headrace.dashboard.history import SAMPLE_INTERVAL_S, MemoryHistory
 from headrace.errors import ConfigurationError, HeadraceError
-from headrace.protocol.address import format_address, parse_address
-from headrace.protocol.security import Security
-from headrace.protocol.status import ClusterStatus, JobHistory
+from headrace.protocol.messages.status import ClusterStatus, JobHistory
+from headrace.protocol.transport.address import format_address, parse_address
+from headrace.protocol.transport.security import Security
 
 logger = logging.getLogger(__name__)
 

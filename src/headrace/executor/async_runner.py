@@ -35,17 +35,17 @@ from headrace.executor.stages import (
     validate_row,
     validate_rows,
 )
-from headrace.protocol.control import SHARE_GRACE_S
-from headrace.protocol.executor import (
+from headrace.protocol.messages.control import SHARE_GRACE_S
+from headrace.protocol.messages.executor import (
     ConcurrencyReached,
     DiscardAttempts,
     RunTask,
     SetConcurrency,
     SupervisorMessage,
 )
-from headrace.protocol.failure import FailureKind
-from headrace.protocol.job import StageSpec
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.failure import FailureKind
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE, UNKNOWN_ROW
 
 _DEFAULT_CONCURRENCY = 256

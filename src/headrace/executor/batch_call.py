@@ -28,7 +28,7 @@ from headrace.executor.row_order import sample_columns
 from headrace.executor.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
 from headrace.executor.threads import set_thread_count
-from headrace.protocol.executor import MAX_OVERLAP_SHARE
+from headrace.protocol.messages.executor import MAX_OVERLAP_SHARE
 from headrace.protocol.status_cell import BACKOFF, IDLE, NO_ATTEMPT
 from headrace.units import MIB
 

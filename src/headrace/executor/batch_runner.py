@@ -23,7 +23,7 @@ from headrace.executor.parts import (
     divide_batch,
     form_batches,
 )
-from headrace.protocol.executor import MAX_OVERLAP_SHARE, BatchFailed, RunTask
+from headrace.protocol.messages.executor import MAX_OVERLAP_SHARE, BatchFailed, RunTask
 
 # A model runs Python at the start of a call and native code later. The second thread waits for
 # this share of a call before it competes for the GIL.

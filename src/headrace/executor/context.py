@@ -24,8 +24,7 @@ from headrace.executor.isolation import split_record
 from headrace.executor.retries import RetryBudget
 from headrace.executor.tracebacks import format_message, format_traceback
 from headrace.libc import release_free_memory
-from headrace.protocol.blocking import BlockingChannel
-from headrace.protocol.executor import (
+from headrace.protocol.messages.executor import (
     AttemptsFailed,
     Configure,
     DiscardAttempts,
@@ -36,9 +35,10 @@ from headrace.protocol.executor import (
     TaskDone,
     TrimHeap,
 )
-from headrace.protocol.failure import Failure, FailureKind
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.failure import Failure, FailureKind
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import UNKNOWN_ROW, StatusCell
+from headrace.protocol.transport.blocking import BlockingChannel
 from headrace.protocol.truncation import truncate_middle
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import redact_text

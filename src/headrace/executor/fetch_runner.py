@@ -11,8 +11,8 @@ from headrace.batch.sequence import extend_path
 from headrace.errors import StageOutputError
 from headrace.executor.context import ExecutorContext
 from headrace.executor.output import SegmentWriter
-from headrace.protocol.executor import DiscardAttempts, RunTask
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.executor import DiscardAttempts, RunTask
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE
 from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.fetcher import Fetcher

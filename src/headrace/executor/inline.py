@@ -15,7 +15,7 @@ from headrace.executor.instances import StageInstance, construct_instance
 from headrace.executor.isolation import isolate_row
 from headrace.executor.stacking import prepare_chunks, stack_chunks
 from headrace.executor.stages import Rows, StageChain
-from headrace.protocol.job import InputRecord, StageSpec
+from headrace.protocol.messages.job import InputRecord, StageSpec
 from headrace.storage.store import open_object
 
 

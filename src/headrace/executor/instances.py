@@ -18,7 +18,7 @@ from headrace.batch.columns import Row
 from headrace.executor.classification import InstanceHistory
 from headrace.executor.instance_state import StateDigest
 from headrace.executor.seeding import apply_torch_state
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.job import StageSpec
 from headrace.units import MIB
 
 # A constructor that takes more probably loads a model, of which two may not fit in memory.

@@ -8,8 +8,8 @@ from typing import Any
 
 from headrace.executor.context import ExecutorContext, sanitize_text
 from headrace.executor.subprocesses import capture_subprocess_stderr
-from headrace.protocol.executor import EmitLog
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages.executor import EmitLog
+from headrace.protocol.messages.status import LogRecord
 from headrace.protocol.text import escape_control_characters
 
 _MAX_RECORDS_PER_SECOND = 100

@@ -21,10 +21,10 @@ from headrace.executor.share_watchdog import start_share_watchdog
 from headrace.executor.tracebacks import format_traceback
 from headrace.libc import PR_SET_NAME, set_process_option
 from headrace.memory.pages import release_library_pages
-from headrace.protocol.executor import ExecutorFault, Ready
+from headrace.protocol.messages.executor import ExecutorFault, Ready
 from headrace.storage.store import set_input_mounts
 from headrace.storage.uri import is_object_store
-from headrace.table.shared_directory import set_current_job
+from headrace.table.writing.shared_directory import set_current_job
 
 # Every executor waits for the supervisor, so the supervisor must not wait for a core.
 _NICENESS = 5

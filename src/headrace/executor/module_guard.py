@@ -12,7 +12,7 @@ from headrace.batch.columns import Row, estimate_value_bytes
 from headrace.executor.instances import CurrentAttempt, StaleExecutorError
 from headrace.executor.retries import copy_values
 from headrace.executor.snapshots import ObjectPath, Snapshot, take_snapshot
-from headrace.protocol.job import SCRIPT_MODULE_NAMES
+from headrace.protocol.messages.job import SCRIPT_MODULE_NAMES
 from headrace.units import MIB
 
 _MAX_KEPT_ROW_BYTES = 16 * MIB

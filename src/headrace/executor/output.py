@@ -9,8 +9,8 @@ from headrace.batch.omitted_value import check_omitted_values
 from headrace.batch.sequence import extend_path
 from headrace.batch.strided import StridedLayout
 from headrace.executor.context import ExecutorContext
-from headrace.protocol.executor import EmitBlock, RequestBlock
-from headrace.protocol.segment import NO_BLOCK, Segment
+from headrace.protocol.messages.executor import EmitBlock, RequestBlock
+from headrace.protocol.messages.segment import NO_BLOCK, Segment
 from headrace.units import MIB
 
 # A block is emitted at the first row after this age, so that a slow producer starves no consumer.

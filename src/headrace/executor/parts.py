@@ -10,7 +10,7 @@ from msgspec import Struct
 from headrace.batch.columns import Record, count_rows
 from headrace.batch.sequence import extend_path
 from headrace.executor.stacking import prepare_chunks
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.segment import Segment
 
 # Several inputs are divided into this many batches, so that an invalid one costs few rows.
 _RETRY_FANOUT = 4

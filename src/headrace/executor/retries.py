@@ -19,7 +19,7 @@ import numpy as np
 from headrace.batch.columns import IMMUTABLE_TYPES, Row
 from headrace.executor.classification import may_be_transient
 from headrace.executor.isolation import isolate_row
-from headrace.protocol.executor import RunTask
+from headrace.protocol.messages.executor import RunTask
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.units import KIB, MIB
 

@@ -18,8 +18,8 @@ from headrace.executor.instances import CurrentAttempt, StaleExecutorError
 from headrace.executor.output import Destination, SegmentWriter
 from headrace.executor.stages import Rows, StageChain, convert_tensors
 from headrace.executor.threads import set_thread_count
-from headrace.protocol.executor import ReplaceExecutor, RunTask, TrimTask
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.executor import ReplaceExecutor, RunTask, TrimTask
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ROW
 
 # After this long, the rest of a task is handed back: its cost was underestimated, and other

@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 
-from headrace.protocol.control import SHARE_GRACE_S
+from headrace.protocol.messages.control import SHARE_GRACE_S
 from headrace.protocol.status_cell import BACKOFF, StatusCell
 from headrace.storage.threads import use_small_stacks
 

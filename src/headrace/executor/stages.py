@@ -29,7 +29,7 @@ from headrace.executor.instances import (
 from headrace.executor.isolation import isolate_row
 from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.executor.tracebacks import format_traceback
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.status_cell import BACKOFF, IDLE, NO_ATTEMPT
 
 if TYPE_CHECKING:

@@ -7,7 +7,7 @@ from typing import NoReturn
 from headrace.batch.strided import StridedLayout
 from headrace.errors import ProtocolError
 from headrace.executor.context import ExecutorContext
-from headrace.protocol.executor import (
+from headrace.protocol.messages.executor import (
     AdoptSchema,
     CloseBundle,
     Configure,
@@ -16,8 +16,8 @@ from headrace.protocol.executor import (
     RunRewrite,
     RunTask,
 )
-from headrace.protocol.rewrite import count_rewrite_slots
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.rewrite import count_rewrite_slots
+from headrace.protocol.messages.segment import Segment
 from headrace.table.writing.bundler import Attempt
 from headrace.table.writing.events import AttemptRejected
 from headrace.table.writing.writer import BundleWriter

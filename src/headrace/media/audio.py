@@ -9,8 +9,8 @@ from dataclasses import KW_ONLY, dataclass
 from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError, MediaError
-from headrace.media.damage import DamageLog
 from headrace.media.rows import Decoder, Row, extract_file, require_library
+from headrace.media.validation.damage import DamageLog
 
 if TYPE_CHECKING:
     from av import AudioFrame
@@ -62,8 +62,8 @@ class AudioDecoder(Decoder):
     def _decode_windows(self, row: Row, damage: DamageLog) -> Iterator[Row]:
         import numpy as np
 
-        from headrace.media.container import open_stream
-        from headrace.media.packets import StreamDecoder
+        from headrace.media.container.packets import StreamDecoder
+        from headrace.media.container.streams import open_stream
 
         file, columns = extract_file(row)
         window_length = round(self.window_s * self.sample_rate)

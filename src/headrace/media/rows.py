@@ -5,7 +5,7 @@ from numbers import Integral
 from typing import Any, BinaryIO, Literal
 
 from headrace.errors import ConfigurationError
-from headrace.media.files import open_reader
+from headrace.media.container.files import open_reader
 
 Row = dict[str, Any]
 Size = tuple[int, int]  # (height, width)

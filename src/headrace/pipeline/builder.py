@@ -26,9 +26,9 @@ from headrace.pipeline.stage import (
     validate_count,
     validate_optional_count,
 )
-from headrace.protocol.job import JobSpec, OnChange, StageSpec
-from headrace.protocol.source import FileSource, ResultSource, SourceSpec
-from headrace.protocol.status import JobStatus
+from headrace.protocol.messages.job import JobSpec, OnChange, StageSpec
+from headrace.protocol.messages.source import FileSource, ResultSource, SourceSpec
+from headrace.protocol.messages.status import JobStatus
 from headrace.sources.listing import matches_pattern
 from headrace.sources.specs import pin_source, require_uri_column
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text

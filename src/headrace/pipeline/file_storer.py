@@ -17,7 +17,7 @@ from headrace.storage.failures import (
 )
 from headrace.storage.store import Store, open_store
 from headrace.storage.threads import SmallStackPool
-from headrace.table.shared_directory import SharedDirectory, open_shared_directory
+from headrace.table.writing.shared_directory import SharedDirectory, open_shared_directory
 
 # No input can delay a write, so an upload waits through an outage of any length.
 UPLOAD_TIMEOUT_S = 1e9

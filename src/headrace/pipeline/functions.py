@@ -12,7 +12,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from headrace.errors import ConfigurationError, ManifestError
-from headrace.protocol.job import SCRIPT_MODULE_NAMES
+from headrace.protocol.messages.job import SCRIPT_MODULE_NAMES
 
 Row = dict[str, Any]
 

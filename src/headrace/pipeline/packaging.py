@@ -39,7 +39,7 @@ from headrace.pipeline.module_state import Variable, load_program
 from headrace.pipeline.object_state import describe_class, get_engine_options
 from headrace.pipeline.pickler import CodePickler
 from headrace.pipeline.pinned_sources import load_with_sources
-from headrace.protocol.job import SCRIPT_MODULE_NAMES, StageSpec, compute_name_checksum
+from headrace.protocol.messages.job import SCRIPT_MODULE_NAMES, StageSpec, compute_name_checksum
 from headrace.units import MIB, format_size
 
 MAX_SOURCE_BYTES = 64 * MIB

@@ -14,8 +14,8 @@ from pyroaring import BitMap
 from headrace.batch.columns import Row
 from headrace.executor.classification import is_input_fault
 from headrace.executor.inline import InlineRunner
-from headrace.protocol.job import StageSpec
-from headrace.protocol.source import SourceSpec
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.source import SourceSpec
 from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_text

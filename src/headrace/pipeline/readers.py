@@ -8,7 +8,7 @@ from headrace.errors import ConfigurationError, ManifestError
 from headrace.pipeline.builder import Pipeline
 from headrace.pipeline.fingerprint import compute_digest
 from headrace.pipeline.stage import validate_column_names
-from headrace.protocol.source import (
+from headrace.protocol.messages.source import (
     DeltaSource,
     FileSource,
     ManifestSource,

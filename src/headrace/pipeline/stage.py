@@ -14,7 +14,7 @@ from headrace.errors import ConfigurationError
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.local_modules import is_library_module
 from headrace.pipeline.source_file import find_root_directory
-from headrace.protocol.job import DEFAULT_TIMEOUT_S, StageKind
+from headrace.protocol.messages.job import DEFAULT_TIMEOUT_S, StageKind
 
 # Stage and resource names appear in `--stages A,B` and `--resource NAME=COUNT`.
 _NAME_PATTERN = re.compile(r"[\w.-]+")

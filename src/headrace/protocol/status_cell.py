@@ -10,7 +10,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.job import StageSpec
 
 STATUS_CELL_BYTES = 128
 

@@ -17,7 +17,7 @@ from headrace.digests import (
     sum_fields,
     sum_json_fields,
 )
-from headrace.protocol.job import InputRecord
+from headrace.protocol.messages.job import InputRecord
 from headrace.sources.columns import (
     JSON_COLUMN,
     PICKLE_COLUMN,

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from typing import NamedTuple, SupportsIndex
 
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 
 # Internal columns of converted sources, each of which holds a whole row.
 JSON_COLUMN = "__headrace_json"

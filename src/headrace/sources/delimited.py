@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from pyroaring import BitMap
 
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources.columns import check_column_names, find_key_columns
 from headrace.units import MIB
 

@@ -11,7 +11,7 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError, TableNotFoundError
 from msgspec.structs import replace
 
-from headrace.protocol.source import DeltaSnapshot, DeltaSource, ManifestSource
+from headrace.protocol.messages.source import DeltaSnapshot, DeltaSource, ManifestSource
 from headrace.sources.failures import translate_errors
 from headrace.sources.hive import Partition
 from headrace.sources.listing import map_files
@@ -24,7 +24,7 @@ from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.store import get_delta_location, open_store
 from headrace.storage.threads import prefetch_items
 from headrace.storage.uri import is_object_store, join_uri
-from headrace.table.actions import FORMAT_VERSION_PROPERTY
+from headrace.table.delta.actions import FORMAT_VERSION_PROPERTY
 
 T = TypeVar("T")
 

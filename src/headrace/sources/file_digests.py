@@ -20,8 +20,8 @@ from headrace.errors import StorageError
 from headrace.sources.versions import describe_local_file, get_timestamp_resolution, is_local
 from headrace.storage.backends.local import open_regular_file
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.layout import PROGRESS_DIRECTORY
-from headrace.table.table_store import TableStore
+from headrace.table.delta.layout import PROGRESS_DIRECTORY
+from headrace.table.delta.table_store import TableStore
 from headrace.units import MIB
 
 # How long one job reads files that have no digest yet. Archives store whole seconds, and

@@ -7,7 +7,7 @@ from typing import assert_never
 
 import pyarrow as pa
 
-from headrace.protocol.source import (
+from headrace.protocol.messages.source import (
     DeltaSource,
     FileSource,
     ItemSource,

@@ -18,8 +18,8 @@ from pyroaring import BitMap
 
 from headrace.digests import Digests
 from headrace.errors import ManifestError
-from headrace.protocol.job import InputRecord
-from headrace.protocol.source import ItemSource, SourceSpec
+from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.source import ItemSource, SourceSpec
 from headrace.sources.blocks import Block
 from headrace.sources.file_digests import FileDigests
 from headrace.sources.loading import load_parts

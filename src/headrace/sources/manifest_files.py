@@ -11,7 +11,7 @@ from typing import BinaryIO
 import pyarrow as pa
 from pyroaring import BitMap
 
-from headrace.protocol.source import (
+from headrace.protocol.messages.source import (
     ManifestSource,
     PinnedFile,
 )

@@ -6,7 +6,7 @@ from functools import partial
 from typing import BinaryIO
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import MAX_PINNED_BYTES, PinnedFile
+from headrace.protocol.messages.source import MAX_PINNED_BYTES, PinnedFile
 from headrace.sources.listing import map_files
 from headrace.sources.versions import (
     describe_local_file,

@@ -19,14 +19,19 @@ import pyarrow as pa
 from headrace.batch.columns import Columns, Record, Row
 from headrace.batch.foreign import build_object_column
 from headrace.errors import StorageError, TableError
-from headrace.protocol.source import ResultSource
+from headrace.protocol.messages.source import ResultSource
 from headrace.sources.row_cache import RowCache, ScatteredRowsError
 from headrace.sources.row_locator import RowLocator, RowRun
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_object
 from headrace.storage.uri import is_object_store, redact_text
-from headrace.table.data_files import DataFileReader, build_file_schema, conform_rows, iterate_rows
-from headrace.table.schema import ENGINE_COLUMNS
+from headrace.table.reading.data_files import (
+    DataFileReader,
+    build_file_schema,
+    conform_rows,
+    iterate_rows,
+)
+from headrace.table.schema.table_schema import ENGINE_COLUMNS
 
 # A worker alternates between up to four stripes of the manifest.
 _MAX_CURSOR_COUNT = 5

@@ -5,14 +5,14 @@ from collections.abc import Iterator
 import pyarrow as pa
 from msgspec.structs import replace
 
-from headrace.protocol.source import ResultSource
+from headrace.protocol.messages.source import ResultSource
 from headrace.sources.columns import VERSION_COLUMN, KeyColumns
 from headrace.sources.failures import translate_errors
 from headrace.sources.parts import Part, read_footer, spool_batches
 from headrace.sources.spool import Spool
-from headrace.table.data_files import build_file_schema
-from headrace.table.output_listing import OutputListing, pin_outputs
-from headrace.table.table_store import TableStore
+from headrace.table.delta.table_store import TableStore
+from headrace.table.reading.data_files import build_file_schema
+from headrace.table.reading.output_listing import OutputListing, pin_outputs
 
 
 def pin_results(source: ResultSource) -> ResultSource:

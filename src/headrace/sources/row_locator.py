@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from headrace.table.data_files import DataFileReader, iterate_row_runs
+from headrace.table.reading.data_files import DataFileReader, iterate_row_runs
 from headrace.units import MIB
 
 _MAX_INDEX_BYTES = 32 * MIB

@@ -11,15 +11,15 @@ import pyarrow as pa
 
 from headrace.digests import digest_array
 from headrace.errors import ManifestError
-from headrace.protocol.outcome import unpack_input_ids
+from headrace.protocol.messages.outcome import unpack_input_ids
 from headrace.sources.versions import MISSING_VALIDATOR_TAG, is_http, remove_query
 from headrace.storage.signed_urls import SAS_FIELD_NAMES
 from headrace.storage.uri import redact_input_id
-from headrace.table.delta_log import DeltaLog
-from headrace.table.record_chain import load_chain
-from headrace.table.records import Outcome
-from headrace.table.stored_urls import iterate_outcomes
-from headrace.table.table_store import TableStore
+from headrace.table.commit.record_chain import load_chain
+from headrace.table.commit.records import Outcome
+from headrace.table.delta.delta_log import DeltaLog
+from headrace.table.delta.table_store import TableStore
+from headrace.table.index.stored_urls import iterate_outcomes
 
 _USERINFO_PATTERN = re.compile(r"(?<=://)[^/?#]*@")
 # Parameters that authorize a request, or choose the form of the response or a later version.

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from headrace.batch.pickler import pickle_value
 from headrace.errors import ManifestError
-from headrace.protocol.source import (
+from headrace.protocol.messages.source import (
     DeltaSource,
     ItemSource,
     ManifestSource,

@@ -13,7 +13,7 @@ import msgspec
 import pyarrow as pa
 from pyroaring import BitMap
 
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.source import ManifestSource
 from headrace.sources.columns import (
     JSON_COLUMN,
     find_column,

@@ -6,11 +6,11 @@ from typing import TYPE_CHECKING
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from headrace.protocol.outcome import unpack_input_ids
+from headrace.protocol.messages.outcome import unpack_input_ids
 from headrace.storage.signed_urls import CANDIDATE_PATTERN, remove_credentials
-from headrace.table.records import Outcome
-from headrace.table.stored_urls import iterate_outcomes
-from headrace.table.table_store import TableStore
+from headrace.table.commit.records import Outcome
+from headrace.table.delta.table_store import TableStore
+from headrace.table.index.stored_urls import iterate_outcomes
 
 if TYPE_CHECKING:
     import sqlite3

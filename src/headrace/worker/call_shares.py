@@ -2,7 +2,7 @@
 
 import math
 
-from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
+from headrace.protocol.messages.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
 
 
 class CallShares:

@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 
-from headrace.protocol.control import Peer, WorkerMessage
-from headrace.protocol.executor import SupervisorMessage
-from headrace.protocol.job import StageSpec
-from headrace.protocol.peer import PeerMessage, Transfer
+from headrace.protocol.messages.control import Peer, WorkerMessage
+from headrace.protocol.messages.executor import SupervisorMessage
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.peer import PeerMessage, Transfer
 
 
 @dataclass(slots=True)

@@ -7,9 +7,15 @@ from collections import deque
 from msgspec.structs import replace
 
 from headrace.memory.ledger import Ledger
-from headrace.protocol.control import Peer, ReportFault, RunMessage, StartRun, WorkerMessage
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages.control import (
+    Peer,
+    ReportFault,
+    RunMessage,
+    StartRun,
+    WorkerMessage,
+)
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.status import LogRecord
 from headrace.units import KIB
 from headrace.worker.call_shares import CallShares
 from headrace.worker.commands import Command, ReleasePages, SendToCoordinator

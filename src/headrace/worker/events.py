@@ -4,9 +4,9 @@ from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 from headrace.memory.tree import AllocationKind
-from headrace.protocol.control import RunUpdate
-from headrace.protocol.executor import ExecutorMessage
-from headrace.protocol.peer import PeerMessage
+from headrace.protocol.messages.control import RunUpdate
+from headrace.protocol.messages.executor import ExecutorMessage
+from headrace.protocol.messages.peer import PeerMessage
 from headrace.protocol.status_cell import ExecutorStatus
 
 TICK_INTERVAL_S = 0.1

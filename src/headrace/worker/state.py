@@ -7,11 +7,11 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from headrace.errors import ProtocolError
-from headrace.protocol import control, peer
-from headrace.protocol.executor import BundleWritten
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.reports import StageCounters, StageReport
-from headrace.protocol.segment import NO_BLOCK
+from headrace.protocol.messages import control, peer
+from headrace.protocol.messages.executor import BundleWritten
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.reports import StageCounters, StageReport
+from headrace.protocol.messages.segment import NO_BLOCK
 from headrace.worker import events
 from headrace.worker.commands import Command
 from headrace.worker.context import RunContext

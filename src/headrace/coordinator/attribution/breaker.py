@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from typing import Literal, NamedTuple
 
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, Failure
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 
 # closed:    controls pass, so failures count against their inputs.
 # half_open: only some calls succeed. Inputs run, and an entry needs more failures.

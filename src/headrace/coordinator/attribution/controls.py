@@ -9,8 +9,13 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import AttemptOptions, ControlResult, ControlRole, ReportControls
-from headrace.protocol.outcome import Bundle
+from headrace.protocol.messages.control import (
+    AttemptOptions,
+    ControlResult,
+    ControlRole,
+    ReportControls,
+)
+from headrace.protocol.messages.outcome import Bundle
 
 # Takes the result of each control by position, and the time.
 ResultHandler = Callable[[dict[int, ControlResult], float], None]

@@ -4,7 +4,7 @@ from collections import Counter
 
 from pyroaring import BitMap
 
-from headrace.protocol.outcome import ErrorEntry
+from headrace.protocol.messages.outcome import ErrorEntry
 
 # The rate is judged once this many inputs have an outcome, or at the end.
 MINIMUM_OUTCOME_COUNT = 1000

@@ -8,7 +8,12 @@ from random import Random
 from msgspec import Struct
 from pyroaring import BitMap
 
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput, Failure
+from headrace.protocol.messages.failure import (
+    MIN_OUTAGE_TIMEOUT_S,
+    OUTAGE_TIMEOUT_S,
+    FailedInput,
+    Failure,
+)
 
 _MIN_FAILURE_COUNT = 2
 # Among this many failed inputs, some succeed in the next round if errors are transient. While there

@@ -6,9 +6,9 @@ from itertools import chain
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, AttemptOptions, Peer
-from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.status import WorkerRecord
+from headrace.protocol.messages.control import DISCONNECTION_TIMEOUT_S, AttemptOptions, Peer
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.status import WorkerRecord
 
 # A worker that has left is expected back for this long. The end of a job waits for that.
 RETURN_TIMEOUT_S = 240.0

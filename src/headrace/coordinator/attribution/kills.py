@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.hosts import StageHosts
-from headrace.protocol.failure import FailedInput, Failure
+from headrace.protocol.messages.failure import FailedInput, Failure
 
 # A worker is suspected after kills with this many different inputs and no output in between, and is
 # faulty after the larger number if other workers have committed some of those inputs.

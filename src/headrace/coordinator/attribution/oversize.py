@@ -11,8 +11,8 @@ from headrace.coordinator.attribution.hosts import ExpectedWorkers, StageHosts
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.failure import FailedInput
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.failure import FailedInput
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.units import format_size
 
 # Rows cannot leave the fused stages of a reordered pool, nor can those that do not pickle. So this

@@ -4,10 +4,10 @@ from pyroaring import BitMap
 
 from headrace.coordinator.attribution.held_inputs import FailureHistory
 from headrace.coordinator.attribution.rounds import RoundContext, StageRounds
-from headrace.protocol.failure import FailedInput
-from headrace.protocol.outcome import Bundle
-from headrace.protocol.reports import StageReport
-from headrace.protocol.status import OpenCircuit
+from headrace.protocol.messages.failure import FailedInput
+from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.messages.reports import StageReport
+from headrace.protocol.messages.status import OpenCircuit
 from headrace.storage.uri import redact_text
 
 

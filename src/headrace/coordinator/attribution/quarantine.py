@@ -21,8 +21,8 @@ from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.position_counter import PositionCounter
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.failure import FailedInput
-from headrace.protocol.status import InputLosses
+from headrace.protocol.messages.failure import FailedInput
+from headrace.protocol.messages.status import InputLosses
 
 GROUPING_LOSS_COUNT = 2
 ISOLATION_LOSS_COUNT = 3

@@ -22,9 +22,14 @@ from headrace.coordinator.attribution.timeouts import RetryTimeouts
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import AttemptOptions, AttemptRole, ControlResult
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput, Failure
-from headrace.protocol.job import StageSpec
+from headrace.protocol.messages.control import AttemptOptions, AttemptRole, ControlResult
+from headrace.protocol.messages.failure import (
+    MIN_OUTAGE_TIMEOUT_S,
+    OUTAGE_TIMEOUT_S,
+    FailedInput,
+    Failure,
+)
+from headrace.protocol.messages.job import StageSpec
 
 _CONTROL_COUNT = 3
 _RECENT_SUCCESS_S = 5.0

@@ -9,8 +9,8 @@ import numpy as np
 from pyroaring import BitMap
 
 from headrace.digests import Digests
-from headrace.protocol.job import InputRecord
-from headrace.protocol.rewrite import ReplacementGroup
+from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.rewrite import ReplacementGroup
 from headrace.sources.manifest import Manifest
 
 # A manifest with fewer inputs stays in the reader's cache.

@@ -16,11 +16,11 @@ from headrace.coordinator.logs import LogRing
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.errors import TableError
-from headrace.protocol.control import ReportBundle, ResolveBundle
-from headrace.protocol.failure import FailedInput, Failure
-from headrace.protocol.outcome import ErrorEntry
+from headrace.protocol.messages.control import ReportBundle, ResolveBundle
+from headrace.protocol.messages.failure import FailedInput, Failure
+from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.storage.uri import redact_text
-from headrace.table.schema import merge_schemas
+from headrace.table.schema.table_schema import merge_schemas
 
 _WORKER_LOST = Failure(
     kind="killed",

@@ -7,9 +7,9 @@ from pyroaring import BitMap
 
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.statistics import RunStatistics
-from headrace.protocol.job import JobSpec
-from headrace.protocol.outcome import Bundle, ErrorEntry
-from headrace.protocol.status import JobStatus
+from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.outcome import Bundle, ErrorEntry
+from headrace.protocol.messages.status import JobStatus
 from headrace.protocol.truncation import omit_long_uri
 from headrace.storage.uri import redact_input_id
 

@@ -6,8 +6,8 @@ from pyroaring import BitMap
 
 from headrace.coordinator.commands import Commit, Outbox
 from headrace.coordinator.commit.replacements import ReplacementBuffer
-from headrace.protocol.control import ResolveBundle
-from headrace.protocol.outcome import Bundle, ErrorEntry, TypeCheck
+from headrace.protocol.messages.control import ResolveBundle
+from headrace.protocol.messages.outcome import Bundle, ErrorEntry, TypeCheck
 
 # Commits are spaced by this share of the elapsed time, so that a long job's log stays short.
 INTERVAL_SHARE = 0.02

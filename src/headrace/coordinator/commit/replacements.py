@@ -5,8 +5,8 @@ from collections.abc import Iterable
 from pyroaring import BitMap
 
 from headrace.coordinator.scheduling.leases import LeaseTable
-from headrace.protocol.outcome import Bundle, ErrorEntry
-from headrace.protocol.rewrite import ReplacementGroup
+from headrace.protocol.messages.outcome import Bundle, ErrorEntry
+from headrace.protocol.messages.rewrite import ReplacementGroup
 from headrace.units import KIB
 
 # A bundle that is committed in parts is copied once. Such copies may add this share to the bytes of

@@ -18,10 +18,10 @@ from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.events import OutputsCompared, RunSnapshot, SampleSelected
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import ControlResult, ControlRole
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, Failure
-from headrace.protocol.job import JobSpec
-from headrace.protocol.outcome import Bundle, OutputFiles
+from headrace.protocol.messages.control import ControlResult, ControlRole
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
+from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.outcome import Bundle, OutputFiles
 
 T = TypeVar("T")
 # A procedure that yields whenever it has to wait for an event.

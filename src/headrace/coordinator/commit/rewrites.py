@@ -5,9 +5,9 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from headrace.coordinator.commands import FinishRewrite, Outbox
-from headrace.protocol.control import GrantRewrite, ReportRewrite
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.rewrite import RewriteFailure, RewriteTask, count_rewrite_slots
+from headrace.protocol.messages.control import GrantRewrite, ReportRewrite
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.rewrite import RewriteFailure, RewriteTask, count_rewrite_slots
 
 # A task fails once this many writer processes have exited while running it.
 MAX_INTERRUPTION_COUNT = 10

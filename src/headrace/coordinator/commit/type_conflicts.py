@@ -2,8 +2,8 @@
 
 from pyroaring import BitMap
 
-from headrace.protocol.failure import FailedInput, Failure
-from headrace.protocol.outcome import TypeCheck
+from headrace.protocol.messages.failure import FailedInput, Failure
+from headrace.protocol.messages.outcome import TypeCheck
 
 # If this many inputs conflict, and more than have an output, the job does not wait for its end.
 MIN_EARLY_CHECK_COUNT = 1000

@@ -12,11 +12,11 @@ from msgspec.structs import replace
 
 from headrace.coordinator import events
 from headrace.errors import ProtocolError
-from headrace.protocol.control import AssignPeers, Register, StartRun
-from headrace.protocol.job import JobSpec
-from headrace.protocol.module_relay import FetchModules, RelayTree, send_archive
-from headrace.protocol.start_encoder import StartRunEncoder
-from headrace.protocol.transport import Connection
+from headrace.protocol.messages.control import AssignPeers, Register, StartRun
+from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.transport.endpoints import Connection
+from headrace.protocol.transport.module_relay import FetchModules, RelayTree, send_archive
+from headrace.protocol.transport.start_encoder import StartRunEncoder
 
 
 @dataclass(slots=True)

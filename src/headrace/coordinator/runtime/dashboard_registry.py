@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from headrace.errors import HeadraceError
-from headrace.protocol.status import DashboardLink
+from headrace.protocol.messages.status import DashboardLink
 from headrace.storage.store import open_store
 from headrace.storage.uri import normalize_uri
 

@@ -24,7 +24,7 @@ import msgspec
 
 from headrace.coordinator.connectivity import Connectivity
 from headrace.errors import ConfigurationError, HeadraceError
-from headrace.protocol.requests import Term
+from headrace.protocol.messages.requests import Term
 from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import (
     ObjectExistsError,

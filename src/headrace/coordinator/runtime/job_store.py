@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.runtime.fenced_state import VALUE_DIRECTORY, FencedState
 from headrace.protocol.codec import encode_message
-from headrace.protocol.status import JobHistory
+from headrace.protocol.messages.status import JobHistory
 
 RECORD_VERSION = 1
 

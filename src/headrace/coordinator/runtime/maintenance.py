@@ -9,14 +9,14 @@ from msgspec.structs import replace
 from headrace.coordinator import events
 from headrace.coordinator.runtime.run_driver import UNRESOLVED_COMMIT, RunDriver
 from headrace.coordinator.runtime.table_access import COMMITTED_DELETION
-from headrace.protocol.job import Deletion, JobPosition, JobSpec
+from headrace.protocol.messages.job import Deletion, JobPosition, JobSpec
 from headrace.storage.uri import redact_input_id
-from headrace.table.deletion import delete_outcomes, describe_deletion
-from headrace.table.job_marker import write_marker
-from headrace.table.job_order import build_marker
-from headrace.table.job_result import list_deleted_ids
-from headrace.table.preparation import PreparedTable
-from headrace.table.table_store import CommitGuard
+from headrace.table.commit.deletion import delete_outcomes, describe_deletion
+from headrace.table.commit.job_marker import write_marker
+from headrace.table.commit.job_order import build_marker
+from headrace.table.commit.job_result import list_deleted_ids
+from headrace.table.commit.preparation import PreparedTable
+from headrace.table.delta.table_store import CommitGuard
 
 # Every status reply repeats these ids, so their number is bounded.
 _MAX_UNKNOWN_ID_COUNT = 100
@@ -52,7 +52,7 @@ class MaintenanceDriver(RunDriver):
         return self._result or events.RunAborted(0.0, self._job_id)
 
     def _maintain_table(self) -> events.RunFinished:
-        from headrace.table.compaction import merge_small_files  # It imports pyarrow.
+        from headrace.table.maintenance.compaction import merge_small_files  # It imports pyarrow.
 
         self._check_unfinished(self._spec)
         operation, pool = self._spec.maintenance, self.worker_pool.run_tasks

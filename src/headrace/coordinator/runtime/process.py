@@ -27,10 +27,10 @@ from headrace.coordinator.runtime.state_driver import load_records
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import ConfigurationError
 from headrace.pandas_blocker import PandasBlocker
-from headrace.protocol.handshake import is_worker_hello
-from headrace.protocol.security import Security
-from headrace.protocol.status import ClusterStatus, JobHistory
-from headrace.protocol.transport import Listener, bind_socket
+from headrace.protocol.messages.status import ClusterStatus, JobHistory
+from headrace.protocol.transport.endpoints import Listener, bind_socket
+from headrace.protocol.transport.handshake import is_worker_hello
+from headrace.protocol.transport.security import Security
 from headrace.units import KIB
 
 logger = logging.getLogger(__name__)

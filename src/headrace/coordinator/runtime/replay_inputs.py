@@ -15,21 +15,22 @@ from pyroaring import BitMap
 
 from headrace.coordinator.commit.replay import MAX_STORED_INPUT_COUNT
 from headrace.errors import StorageError, TableError
-from headrace.protocol.job import InputRecord, JobSpec, compute_name_checksum
-from headrace.protocol.outcome import Bundle, OutputFiles
-from headrace.protocol.source import ResultSource, WebDatasetSource
+from headrace.protocol.messages.job import InputRecord, JobSpec, compute_name_checksum
+from headrace.protocol.messages.outcome import Bundle, OutputFiles
+from headrace.protocol.messages.source import ResultSource, WebDatasetSource
 from headrace.sources.manifest import Manifest
 from headrace.storage.reachability import read_object_digests
-from headrace.table.committer import TableCommitter
-from headrace.table.data_files import build_file_schema
-from headrace.table.replay import (
+from headrace.table.commit.committer import TableCommitter
+from headrace.table.delta.table_store import TableStore
+from headrace.table.reading.data_files import build_file_schema
+from headrace.table.replay.samples import (
     SAMPLE_COUNT,
     ReplaySample,
     find_updated_files,
     select_candidates,
     select_rare_inputs,
 )
-from headrace.table.stored_inputs import (
+from headrace.table.replay.stored_inputs import (
     StoredInput,
     StoredInputs,
     build_stored_input,
@@ -37,7 +38,6 @@ from headrace.table.stored_inputs import (
     read_stored_inputs,
     write_current_inputs,
 )
-from headrace.table.table_store import TableStore
 from headrace.units import MIB
 
 # An output without rows shows nothing about the stages after a filter, so the search widens until

@@ -19,16 +19,16 @@ from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Commit, CompareOu
 from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
-from headrace.protocol.control import GrantLease
-from headrace.protocol.job import InputRecord, JobPosition, JobSpec
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.messages.control import GrantLease
+from headrace.protocol.messages.job import InputRecord, JobPosition, JobSpec
+from headrace.protocol.messages.source import ManifestSource
 from headrace.protocol.truncation import omit_long_uri
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.uri import redact_text
-from headrace.table.conflicts import ColumnRetypedError
-from headrace.table.job_result import JobEndedError, check_no_result
-from headrace.table.ownership import SameJobFencedError
-from headrace.table.table_store import TableStore
+from headrace.table.commit.job_result import JobEndedError, check_no_result
+from headrace.table.commit.ownership import SameJobFencedError
+from headrace.table.delta.table_store import TableStore
+from headrace.table.schema.conflicts import ColumnRetypedError
 
 if TYPE_CHECKING:
     from headrace.coordinator.runtime.run_storage import RunStorage

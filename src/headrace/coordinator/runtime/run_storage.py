@@ -19,21 +19,21 @@ from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.runtime.replay_inputs import ReplayInputs
 from headrace.errors import TableError
-from headrace.protocol.job import InputRecord, JobPosition, JobSpec
-from headrace.protocol.outcome import ErrorEntry, TypeCheck
-from headrace.protocol.source import ResultSource
+from headrace.protocol.messages.job import InputRecord, JobPosition, JobSpec
+from headrace.protocol.messages.outcome import ErrorEntry, TypeCheck
+from headrace.protocol.messages.source import ResultSource
 from headrace.protocol.truncation import OMITTED_URI
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_input_id, redact_text, redact_uri
-from headrace.table.committer import Progress, TableCommitter
-from headrace.table.job_marker import write_marker
-from headrace.table.job_order import build_marker, compute_owner, get_last_writer
-from headrace.table.manifest_join import ManifestBatch
-from headrace.table.pipelines import PipelineFingerprint, build_refusal
-from headrace.table.preparation import PreparedTable, TablePrefetch
-from headrace.table.record_chain import load_chain
-from headrace.table.rewrite_pools import RewritePool
+from headrace.table.commit.committer import Progress, TableCommitter
+from headrace.table.commit.job_marker import write_marker
+from headrace.table.commit.job_order import build_marker, compute_owner, get_last_writer
+from headrace.table.commit.manifest_join import ManifestBatch
+from headrace.table.commit.pipelines import PipelineFingerprint, build_refusal
+from headrace.table.commit.preparation import PreparedTable, TablePrefetch
+from headrace.table.commit.record_chain import load_chain
+from headrace.table.maintenance.rewrite_pools import RewritePool
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
 BLOCKING_AUDIT_MAX_INPUT_COUNT = 100_000

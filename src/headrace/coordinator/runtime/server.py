@@ -25,11 +25,11 @@ from headrace.coordinator.runtime.table_access import (
     save_result,
     store_cancellation,
 )
-from headrace.protocol.control import RunMessage, WorkerMessage
-from headrace.protocol.module_relay import GetOriginalModules
-from headrace.protocol.requests import LeaseNotice, Request, Term
-from headrace.protocol.status import ROUTINE_EVENT_KINDS, LogRecord
-from headrace.protocol.transport import Connection
+from headrace.protocol.messages.control import RunMessage, WorkerMessage
+from headrace.protocol.messages.requests import LeaseNotice, Request, Term
+from headrace.protocol.messages.status import ROUTINE_EVENT_KINDS, LogRecord
+from headrace.protocol.transport.endpoints import Connection
+from headrace.protocol.transport.module_relay import GetOriginalModules
 from headrace.storage.failures import OUTAGE_NOTICE
 
 logger = logging.getLogger(__name__)

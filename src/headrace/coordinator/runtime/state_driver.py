@@ -19,8 +19,8 @@ from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import describe_error
 from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.errors import StorageError
-from headrace.protocol.requests import Term
-from headrace.protocol.status import JobHistory
+from headrace.protocol.messages.requests import Term
+from headrace.protocol.messages.status import JobHistory
 
 logger = logging.getLogger(__name__)
 

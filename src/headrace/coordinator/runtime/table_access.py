@@ -15,18 +15,18 @@ from headrace.coordinator.runtime.run_driver import describe_error, import_stora
 from headrace.coordinator.runtime.threads import run_on_new_thread
 from headrace.coordinator.scheduling.jobs import POSITION_TIMEOUT_S
 from headrace.errors import HeadraceError, StorageError
-from headrace.protocol.job import JobPosition
-from headrace.protocol.source import PinnedFile
-from headrace.protocol.status import JobStatus
-from headrace.table.job_fence import fence_job
-from headrace.table.job_order import backdate_position, read_position
-from headrace.table.job_result import (
+from headrace.protocol.messages.job import JobPosition
+from headrace.protocol.messages.source import PinnedFile
+from headrace.protocol.messages.status import JobStatus
+from headrace.table.commit.job_fence import fence_job
+from headrace.table.commit.job_order import backdate_position, read_position
+from headrace.table.commit.job_result import (
     list_deleted_ids,
     read_job_totals,
     restore_result,
     write_result,
 )
-from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
+from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 
 logger = logging.getLogger(__name__)
 

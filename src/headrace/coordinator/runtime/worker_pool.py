@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from headrace.coordinator import events
 from headrace.errors import JobFailedError
-from headrace.protocol.rewrite import RewriteOutcome, RewriteTask
-from headrace.table.rewrite_pools import RewriteOutcomes
+from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
+from headrace.table.maintenance.rewrite_pools import RewriteOutcomes
 
 
 class WorkerPool:

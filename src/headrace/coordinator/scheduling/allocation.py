@@ -8,7 +8,7 @@ from functools import partial
 from itertools import groupby
 from typing import NamedTuple
 
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 
 # Each served job holds an open manifest and table in the coordinator.
 MAX_SERVED_JOB_COUNT = 32

@@ -3,9 +3,9 @@
 from dataclasses import dataclass
 
 from headrace.coordinator.scheduling.membership import Membership
-from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
-from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.reports import StageReport
+from headrace.protocol.messages.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.reports import StageReport
 
 # A worker that has lost its coordinator may use its shares for this long.
 SHARE_EXPIRY_S = DISCONNECTION_TIMEOUT_S + SHARE_GRACE_S

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from typing import NamedTuple
 
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 
 # A temporary exclusion doubles each time for the same worker, within these bounds.
 _MIN_DURATION_S, _MAX_DURATION_S = 30, 900

@@ -1,6 +1,6 @@
 """Intervals that grow with the cluster, so that request rates do not. See journal/scaling.md."""
 
-from headrace.protocol.control import HEARTBEAT_INTERVAL_S, MIN_BUNDLE_AGE_S
+from headrace.protocol.messages.control import HEARTBEAT_INTERVAL_S, MIN_BUNDLE_AGE_S
 
 MAX_HEARTBEATS_PER_S = 512
 # Below the silence after which a closed connection counts as timed out.

@@ -24,10 +24,10 @@ from headrace.coordinator.commands import (
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.logs import LogRing, redact_and_truncate
 from headrace.coordinator.scheduling.exclusions import Exclusions
-from headrace.protocol.job import JobPosition, JobSpec, StageSpec
-from headrace.protocol.requests import JobReply, RequestRefused, find_size_error
-from headrace.protocol.source import MAX_PINNED_BYTES, ManifestSource, PinnedFile
-from headrace.protocol.status import ROUTINE_EVENT_KINDS, JobState, JobStatus, LogRecord
+from headrace.protocol.messages.job import JobPosition, JobSpec, StageSpec
+from headrace.protocol.messages.requests import JobReply, RequestRefused, find_size_error
+from headrace.protocol.messages.source import MAX_PINNED_BYTES, ManifestSource, PinnedFile
+from headrace.protocol.messages.status import ROUTINE_EVENT_KINDS, JobState, JobStatus, LogRecord
 
 MAX_ENDED_JOB_COUNT = 100
 HISTORY_SAVE_INTERVAL_S = 5.0

@@ -1,6 +1,6 @@
 """The workers that take new work in a run, indexed by the stages that they can run."""
 
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 
 
 class Membership:

@@ -14,8 +14,8 @@ from headrace.coordinator.scheduling.intervals import (
 )
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.routes import Routes, fill_routes, trim_routes
-from headrace.protocol.control import AssignPeers, Heartbeat, Peer
-from headrace.protocol.segment import find_reordered_indexes
+from headrace.protocol.messages.control import AssignPeers, Heartbeat, Peer
+from headrace.protocol.messages.segment import find_reordered_indexes
 
 RING_NEIGHBOR_COUNT = 3
 STAGE_FAN_OUT = 3

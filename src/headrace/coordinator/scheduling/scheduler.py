@@ -13,7 +13,7 @@ from headrace.coordinator.scheduling.intervals import compute_min_bundle_age
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.speculation import Speculator
-from headrace.protocol.control import (
+from headrace.protocol.messages.control import (
     AttemptOptions,
     AttemptRole,
     CancelInputs,
@@ -24,7 +24,7 @@ from headrace.protocol.control import (
     RevokeInputs,
     StartControls,
 )
-from headrace.protocol.job import WorkerSpec
+from headrace.protocol.messages.job import WorkerSpec
 
 MAX_LEASE_COUNT = 8192
 # Lost inputs are spread over up to this many workers, so that they all start within seconds.

@@ -11,8 +11,8 @@ from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.position_counter import PositionCounter
-from headrace.protocol.control import Heartbeat
-from headrace.protocol.reports import StageCounters
+from headrace.protocol.messages.control import Heartbeat
+from headrace.protocol.messages.reports import StageCounters
 
 # A worker is silent after this many intervals without a heartbeat, and stuck without progress.
 SILENT_INTERVAL_COUNT = 3

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from headrace.coordinator.advice import CALL_LIMITED_SHARE
 from headrace.coordinator.scheduling.concurrency import count_slots
 from headrace.coordinator.scheduling.membership import Membership
-from headrace.protocol.reports import StageReport
+from headrace.protocol.messages.reports import StageReport
 
 WINDOW_S = 15.0
 # Each move drains a worker and reloads its models, so a raised limit stays for this long.

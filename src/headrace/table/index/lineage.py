@@ -8,10 +8,10 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from headrace.digests import Digests, hash_strings
+from headrace.table.delta.live_files import LiveFiles
 from headrace.table.index.rows import hash_paths
 from headrace.table.index.search import InputStates
 from headrace.table.index.sorted_file import Indexes, match_keys
-from headrace.table.live_files import LiveFiles
 
 
 class FileLineage:

@@ -20,8 +20,10 @@ import pyarrow.parquet as pq
 
 from headrace.errors import StorageError
 from headrace.storage.failures import retry_while_unavailable
-from headrace.table.background import run_background_task
-from headrace.table.delta_log import DeltaLog
+from headrace.table.commit.record_chain import RecordChain, load_chain
+from headrace.table.delta.delta_log import DeltaLog
+from headrace.table.delta.layout import INDEX_DIRECTORY
+from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore, delete_garbage
 from headrace.table.index.rows import FILE_SCHEMA, IndexRows, convert_entries
 from headrace.table.index.sorted_file import (
     SortedFile,
@@ -29,9 +31,7 @@ from headrace.table.index.sorted_file import (
     read_row_group,
     write_sorted_file,
 )
-from headrace.table.layout import INDEX_DIRECTORY
-from headrace.table.record_chain import RecordChain, load_chain
-from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore, delete_garbage
+from headrace.table.maintenance.background import run_background_task
 from headrace.units import MIB
 
 logger = logging.getLogger(__name__)

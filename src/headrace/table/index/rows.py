@@ -12,8 +12,8 @@ import numpy as np
 import pyarrow as pa
 
 from headrace.digests import SECOND_INCREMENT, Digests, hash_strings
-from headrace.protocol.outcome import unpack_input_ids
-from headrace.table.records import IndexEntry, Outcome
+from headrace.protocol.messages.outcome import unpack_input_ids
+from headrace.table.commit.records import IndexEntry, Outcome
 
 INPUT_SCHEMA = pa.schema(
     pa.field(name, arrow_type, nullable=False)

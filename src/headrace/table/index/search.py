@@ -13,6 +13,9 @@ from numpy.typing import NDArray
 
 from headrace.digests import Digests
 from headrace.errors import StorageError
+from headrace.table.commit.record_chain import RecordChain
+from headrace.table.commit.records import Outcome
+from headrace.table.delta.table_store import TableStore, run_concurrently
 from headrace.table.index.parts import (
     ROWS_PER_ARCHIVE,
     CorruptPartError,
@@ -24,9 +27,6 @@ from headrace.table.index.parts import (
 )
 from headrace.table.index.rows import IndexRows, convert_entries, hash_ids
 from headrace.table.index.sorted_file import Indexes, SortedFile, write_sorted_file
-from headrace.table.record_chain import RecordChain
-from headrace.table.records import Outcome
-from headrace.table.table_store import TableStore, run_concurrently
 
 T = TypeVar("T")
 

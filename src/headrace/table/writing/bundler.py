@@ -9,9 +9,9 @@ import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
 
-from headrace.protocol.executor import BundleWritten
-from headrace.table.column_types import ColumnTypeError
-from headrace.table.schema import (
+from headrace.protocol.messages.executor import BundleWritten
+from headrace.table.schema.column_types import ColumnTypeError
+from headrace.table.schema.table_schema import (
     ENGINE_COLUMNS,
     Schema,
     encode_schema,

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from headrace.errors import StorageError
-from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids, unpack_input_ids
+from headrace.protocol.messages.outcome import Bundle, DataFile, pack_input_ids, unpack_input_ids
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import Store
 from headrace.table.writing.data_file import RowGroup

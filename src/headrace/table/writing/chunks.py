@@ -11,8 +11,8 @@ import pyarrow as pa
 
 from headrace.batch.columns import Columns, Record, count_rows
 from headrace.batch.foreign import convert_array, is_tensor
-from headrace.table.column_types import ColumnTypeError, sort_field_names
-from headrace.table.schema import ENGINE_COLUMNS, Schema
+from headrace.table.schema.column_types import ColumnTypeError, sort_field_names
+from headrace.table.schema.table_schema import ENGINE_COLUMNS, Schema
 from headrace.table.writing.conversion import build_arrow_type, parse_sequences
 from headrace.units import GIB, format_size
 

@@ -18,7 +18,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from headrace.batch.foreign import convert_array, is_tensor
-from headrace.table.column_types import (
+from headrace.table.schema.column_types import (
     DECIMAL,
     UINT64,
     VOID,

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from headrace.protocol.outcome import DataFile
+from headrace.protocol.messages.outcome import DataFile
 from headrace.storage.failures import StoreAccessError, retry_while_unavailable
 from headrace.storage.store import Store
 from headrace.table.writing.dense_pages import DenseColumn

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from headrace.batch.columns import Columns, Record, count_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import ConfigurationError
-from headrace.table.column_types import (
+from headrace.table.schema.column_types import (
     DECIMAL,
     VOID,
     ArrayType,
@@ -23,7 +23,12 @@ from headrace.table.column_types import (
     merge_types,
     sort_field_names,
 )
-from headrace.table.schema import ENGINE_COLUMNS, Schema, encode_schema, get_declaration
+from headrace.table.schema.table_schema import (
+    ENGINE_COLUMNS,
+    Schema,
+    encode_schema,
+    get_declaration,
+)
 from headrace.table.writing.conversion import NUMPY_TYPES, parse_sequences
 
 _OTHER_TYPES = (

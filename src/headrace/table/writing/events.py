@@ -6,7 +6,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from headrace.errors import StageOutputError
-from headrace.protocol.executor import AttemptDropped, BundleReplaced, BundleWritten, RewriteDone
+from headrace.protocol.messages.executor import (
+    AttemptDropped,
+    BundleReplaced,
+    BundleWritten,
+    RewriteDone,
+)
 
 
 @dataclass(frozen=True, slots=True)

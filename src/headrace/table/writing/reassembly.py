@@ -12,9 +12,9 @@ import cloudpickle
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
 from headrace.errors import StageOutputError
-from headrace.protocol.executor import AttemptDropped
-from headrace.table.column_types import ColumnTypeError
-from headrace.table.schema import Schema, extend_schema
+from headrace.protocol.messages.executor import AttemptDropped
+from headrace.table.schema.column_types import ColumnTypeError
+from headrace.table.schema.table_schema import Schema, extend_schema
 from headrace.table.writing.chunks import Chunk, ParsedChunk, coalesce_chunks
 from headrace.table.writing.data_file import translate_disk_errors
 from headrace.table.writing.events import EventQueue

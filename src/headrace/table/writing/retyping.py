@@ -7,8 +7,8 @@ from typing import Any
 import pyarrow as pa
 
 from headrace.errors import TableError
-from headrace.table.column_types import VOID
-from headrace.table.schema import decode_schema
+from headrace.table.schema.column_types import VOID
+from headrace.table.schema.table_schema import decode_schema
 from headrace.table.writing.conversion import build_arrow_type
 
 _STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view())

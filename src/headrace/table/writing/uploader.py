@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
-from headrace.table.job_marker import MarkerCheck
+from headrace.table.commit.job_marker import MarkerCheck
 from headrace.table.writing.data_file import DataFileWriter
 from headrace.table.writing.events import EventQueue, WriterEvent
 

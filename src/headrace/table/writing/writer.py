@@ -12,16 +12,16 @@ from pyroaring import BitMap
 from headrace.batch.columns import Columns, Record
 from headrace.batch.sequence import SegmentPath
 from headrace.pandas_blocker import PandasBlocker
-from headrace.protocol.executor import BundleReplaced, RewriteDone
-from headrace.protocol.outcome import Bundle
-from headrace.protocol.rewrite import RewriteTask
+from headrace.protocol.messages.executor import BundleReplaced, RewriteDone
+from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.messages.rewrite import RewriteTask
 from headrace.storage.threads import SmallStackPool
 from headrace.storage.uri import is_object_store
-from headrace.table.column_types import ColumnTypeError
-from headrace.table.job_marker import MarkerCheck
-from headrace.table.layout import build_data_path
-from headrace.table.schema import decode_schema
-from headrace.table.table_store import TableStore
+from headrace.table.commit.job_marker import MarkerCheck
+from headrace.table.delta.layout import build_data_path
+from headrace.table.delta.table_store import TableStore
+from headrace.table.schema.column_types import ColumnTypeError
+from headrace.table.schema.table_schema import decode_schema
 from headrace.table.writing.bundler import Attempt, Bundler, build_row_group
 from headrace.table.writing.bundles import remove_conflicts
 from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks, split_records
@@ -202,7 +202,7 @@ class BundleWriter:
     def _run_rewrite(self, task_id: str, task: RewriteTask) -> None:
         try:
             # It imports `pyarrow.compute`, which a job that only adds rows does not need.
-            from headrace.table.rewriting import execute_rewrite
+            from headrace.table.maintenance.rewriting import execute_rewrite
 
             self._marker.verify_table()
             outcome = execute_rewrite(

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Mapping
 
-from headrace.protocol.control import AnnounceDrain
+from headrace.protocol.messages.control import AnnounceDrain
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.execution.dataflow import Dataflow

@@ -16,8 +16,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from headrace.protocol.control import Peer
-from headrace.protocol.peer import LINK_LOST, AttemptResult, Hello, RequestCredit, SettleAttempts
+from headrace.protocol.messages.control import Peer
+from headrace.protocol.messages.peer import (
+    LINK_LOST,
+    AttemptResult,
+    Hello,
+    RequestCredit,
+    SettleAttempts,
+)
 from headrace.worker.commands import CloseLink, DialPeer, SendToPeer
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow, Destination

@@ -8,7 +8,7 @@ along the attempt's links, and the highest version wins. See journal/ordered-del
 from collections import defaultdict
 
 from headrace.batch.sequence import SegmentPath
-from headrace.protocol.peer import AttemptResult, Pause, PauseAttempts
+from headrace.protocol.messages.peer import AttemptResult, Pause, PauseAttempts
 from headrace.worker.commands import SendToPeer
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow

@@ -10,9 +10,15 @@ from collections.abc import Callable
 from itertools import chain
 
 from headrace.errors import ProtocolError
-from headrace.protocol.control import Peer
-from headrace.protocol.peer import GrantCredit, RefuseCredit, RequestCredit, ReturnCredit, Transfer
-from headrace.protocol.segment import NO_BLOCK
+from headrace.protocol.messages.control import Peer
+from headrace.protocol.messages.peer import (
+    GrantCredit,
+    RefuseCredit,
+    RequestCredit,
+    ReturnCredit,
+    Transfer,
+)
+from headrace.protocol.messages.segment import NO_BLOCK
 from headrace.units import MIB
 from headrace.worker.commands import SendToPeer, SendTransfer
 from headrace.worker.context import RunContext

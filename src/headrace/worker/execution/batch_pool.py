@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from functools import cached_property
 
-from headrace.protocol.executor import BatchFailed
+from headrace.protocol.messages.executor import BatchFailed
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.row_pool import RowPool

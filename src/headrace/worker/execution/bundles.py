@@ -6,14 +6,14 @@ from typing import Protocol
 
 from pyroaring import BitMap
 
-from headrace.protocol.control import (
+from headrace.protocol.messages.control import (
     CONTROL_ROLES,
     MIN_BUNDLE_AGE_S,
     ReportBundle,
     ResolveBundle,
     ReturnInputs,
 )
-from headrace.protocol.executor import (
+from headrace.protocol.messages.executor import (
     AdoptSchema,
     BundleReplaced,
     BundleWritten,
@@ -22,9 +22,9 @@ from headrace.protocol.executor import (
     RewriteBundle,
     SupervisorMessage,
 )
-from headrace.protocol.outcome import Bundle
-from headrace.protocol.peer import AttemptResult
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.messages.peer import AttemptResult
+from headrace.protocol.messages.segment import Segment
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow

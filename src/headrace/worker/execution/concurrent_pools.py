@@ -4,7 +4,7 @@ import math
 from abc import abstractmethod
 from dataclasses import replace
 
-from headrace.protocol.executor import RunTask, SetConcurrency, TaskDone
+from headrace.protocol.messages.executor import RunTask, SetConcurrency, TaskDone
 from headrace.units import MIB
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.execution.executor_state import ExecutorState

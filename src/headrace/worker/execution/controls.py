@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from headrace.protocol.control import ControlResult, ReportControls, StartControls
-from headrace.protocol.failure import Failure
-from headrace.protocol.job import InputRecord
-from headrace.protocol.peer import AttemptResult
+from headrace.protocol.messages.control import ControlResult, ReportControls, StartControls
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.peer import AttemptResult
 from headrace.worker.context import RunContext
 from headrace.worker.execution.large_rows import is_row_too_large
 

@@ -10,11 +10,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
-from headrace.protocol.control import AttemptOptions, AttemptRole, Peer
-from headrace.protocol.failure import Failure
-from headrace.protocol.job import InputRecord
-from headrace.protocol.peer import AttemptResult
-from headrace.protocol.segment import NO_BLOCK, Segment, find_reordered_indexes
+from headrace.protocol.messages.control import AttemptOptions, AttemptRole, Peer
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.peer import AttemptResult
+from headrace.protocol.messages.segment import NO_BLOCK, Segment, find_reordered_indexes
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.executor_state import ExecutorState

@@ -4,8 +4,8 @@ from dataclasses import dataclass, field
 
 from headrace.batch.sequence import is_last_path
 from headrace.memory.ledger import Ledger
-from headrace.protocol.executor import ExecutorFault, RunTask
-from headrace.protocol.segment import Segment, measure_segments
+from headrace.protocol.messages.executor import ExecutorFault, RunTask
+from headrace.protocol.messages.segment import Segment, measure_segments
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.worker.events import ExecutorSample
 

@@ -2,8 +2,8 @@
 
 import math
 
-from headrace.protocol.control import AttemptRole
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
+from headrace.protocol.messages.control import AttemptRole
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
 
 # A control that fails in an executor with this much suspicion replaces it. Any other failure since
 # the executor's latest success adds all of it, and a failed control, as in an outage, adds 1.

@@ -1,7 +1,7 @@
 """Asks the coordinator for one large manifest row at a time, once the ledger has room for it."""
 
-from headrace.protocol.control import MAX_ROW_SHARE, RequestRow
-from headrace.protocol.job import InputRecord
+from headrace.protocol.messages.control import MAX_ROW_SHARE, RequestRow
+from headrace.protocol.messages.job import InputRecord
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
 

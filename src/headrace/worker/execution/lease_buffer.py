@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.batch.framing import frame_values
-from headrace.protocol.control import (
+from headrace.protocol.messages.control import (
     CONTROL_ROLES,
     AttemptOptions,
     AttemptRole,
@@ -21,10 +21,10 @@ from headrace.protocol.control import (
     RequestLease,
     ReturnInputs,
 )
-from headrace.protocol.failure import FailedInput, Failure
-from headrace.protocol.job import InputRecord
-from headrace.protocol.peer import LINK_LOST, AttemptResult
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.failure import FailedInput, Failure
+from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.peer import LINK_LOST, AttemptResult
+from headrace.protocol.messages.segment import Segment
 from headrace.units import KIB, MIB
 from headrace.worker.commands import WriteArena
 from headrace.worker.context import RunContext

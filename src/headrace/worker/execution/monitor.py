@@ -4,11 +4,11 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from headrace.protocol.executor import RunTask, TaskDone
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S
-from headrace.protocol.job import StageSpec
-from headrace.protocol.reports import StageCounters
-from headrace.protocol.segment import Segment, measure_segments
+from headrace.protocol.messages.executor import RunTask, TaskDone
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.reports import StageCounters
+from headrace.protocol.messages.segment import Segment, measure_segments
 from headrace.protocol.status_cell import BACKOFF, BLOCKED
 from headrace.worker.context import RunContext
 from headrace.worker.events import ExecutorSample

@@ -6,13 +6,13 @@ from collections.abc import Collection, Iterable
 from itertools import chain, islice
 
 from headrace.batch.sequence import is_last_path
-from headrace.protocol.control import CONTROL_ROLES
-from headrace.protocol.executor import GrantBlock, RunTask, TaskDone
-from headrace.protocol.failure import Failure
-from headrace.protocol.peer import LINK_LOST
-from headrace.protocol.reports import StageCounters
-from headrace.protocol.segment import Segment, measure_segments
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages.control import CONTROL_ROLES
+from headrace.protocol.messages.executor import GrantBlock, RunTask, TaskDone
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.peer import LINK_LOST
+from headrace.protocol.messages.reports import StageCounters
+from headrace.protocol.messages.segment import Segment, measure_segments
+from headrace.protocol.messages.status import LogRecord
 from headrace.units import KIB, MIB, format_size
 from headrace.worker.commands import SendToExecutor, StartExecutor
 from headrace.worker.context import RunContext

@@ -3,9 +3,9 @@
 import math
 from dataclasses import replace
 
-from headrace.protocol.executor import MAX_OVERLAP_SHARE
-from headrace.protocol.job import StageSpec
-from headrace.protocol.reports import PlanGains
+from headrace.protocol.messages.executor import MAX_OVERLAP_SHARE
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.reports import PlanGains
 from headrace.units import GIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.batch_pool import BatchPool

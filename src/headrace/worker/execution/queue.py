@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from headrace.batch.sequence import extend_path
-from headrace.protocol.segment import Segment, measure_segments
+from headrace.protocol.messages.segment import Segment, measure_segments
 from headrace.units import MIB
 from headrace.worker.planning.averages import RateMeter
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from headrace.batch.sequence import SegmentPath, is_last_path, is_next_path
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.segment import Segment
 from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
 
 

@@ -1,7 +1,7 @@
 """Passes the coordinator's rewrite tasks to the local writer, and their outcomes back."""
 
-from headrace.protocol.control import GrantRewrite, ReportRewrite
-from headrace.protocol.executor import RewriteDone, RunRewrite
+from headrace.protocol.messages.control import GrantRewrite, ReportRewrite
+from headrace.protocol.messages.executor import RewriteDone, RunRewrite
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.executor_state import ExecutorState

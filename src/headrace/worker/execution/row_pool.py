@@ -4,7 +4,7 @@ import math
 from dataclasses import replace
 from functools import cached_property
 
-from headrace.protocol.executor import RunTask, TaskDone
+from headrace.protocol.messages.executor import RunTask, TaskDone
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.executor_state import ExecutorState

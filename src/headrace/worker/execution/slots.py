@@ -2,7 +2,7 @@
 
 import math
 
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 
 # Sums of fractions such as 0.1 are inexact.
 _TOLERANCE = 1e-9

@@ -4,7 +4,7 @@ import signal
 
 from msgspec.structs import replace
 
-from headrace.protocol.executor import (
+from headrace.protocol.messages.executor import (
     AttemptDropped,
     AttemptsFailed,
     BatchFailed,
@@ -22,9 +22,9 @@ from headrace.protocol.executor import (
     TaskDone,
     TrimTask,
 )
-from headrace.protocol.failure import Failure, FailureKind
-from headrace.protocol.peer import AttemptResult
-from headrace.protocol.status import LogRecord
+from headrace.protocol.messages.failure import Failure, FailureKind
+from headrace.protocol.messages.peer import AttemptResult
+from headrace.protocol.messages.status import LogRecord
 from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ROW, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import KillExecutor, SendToExecutor

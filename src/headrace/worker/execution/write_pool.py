@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection
 from dataclasses import replace
 
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool

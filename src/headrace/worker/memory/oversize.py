@@ -4,8 +4,8 @@ from collections import Counter
 from itertools import islice
 from typing import NamedTuple
 
-from headrace.protocol.peer import AttemptResult
-from headrace.protocol.segment import Segment
+from headrace.protocol.messages.peer import AttemptResult
+from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB, format_size
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow

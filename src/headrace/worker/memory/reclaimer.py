@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from operator import attrgetter, itemgetter
 
 from headrace.memory.arena import GRANULE_BYTES
-from headrace.protocol.executor import TrimHeap
+from headrace.protocol.messages.executor import TrimHeap
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.events import TICK_INTERVAL_S

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
 from headrace.executor.threads import THREAD_COUNT_VARIABLES
 from headrace.memory.tree import AllocationRequest
-from headrace.protocol.executor import (
+from headrace.protocol.messages.executor import (
     Configure,
     ExecutorMessage,
     Ready,
@@ -20,7 +20,7 @@ from headrace.protocol.executor import (
     TaskDone,
 )
 from headrace.protocol.status_cell import StatusCell
-from headrace.protocol.transport import Connection, adopt_socket
+from headrace.protocol.transport.endpoints import Connection, adopt_socket
 from headrace.worker.commands import StartExecutor
 from headrace.worker.events import (
     AllocationRequested,

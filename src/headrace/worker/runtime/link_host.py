@@ -5,10 +5,10 @@ from collections.abc import Callable
 
 from headrace.errors import HeadraceError, ProtocolError
 from headrace.memory.shared import SharedMemory
-from headrace.protocol.control import Peer
-from headrace.protocol.peer import PeerMessage, Transfer
-from headrace.protocol.security import Security
-from headrace.protocol.transport import Connection, connect
+from headrace.protocol.messages.control import Peer
+from headrace.protocol.messages.peer import PeerMessage, Transfer
+from headrace.protocol.transport.endpoints import Connection, connect
+from headrace.protocol.transport.security import Security
 from headrace.worker.commands import SendTransfer
 from headrace.worker.events import (
     DialFailed,

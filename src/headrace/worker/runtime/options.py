@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Literal
 
 from headrace.errors import ConfigurationError
-from headrace.protocol.security import Security
+from headrace.protocol.transport.security import Security
 from headrace.units import MIB, format_size
 
 # The supervisor, the fork server, and one executor each to fetch, decode 1080p, embed and write.

@@ -12,11 +12,11 @@ from typing import Any, assert_never
 
 from headrace.executor.launcher import ExecutorProcess, ForkServer
 from headrace.memory.shared import SharedMemory
-from headrace.protocol.control import StartRun, WorkerMessage
-from headrace.protocol.executor import Configure
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.security import Security
+from headrace.protocol.messages.control import StartRun, WorkerMessage
+from headrace.protocol.messages.executor import Configure
+from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.status_cell import StatusCell
+from headrace.protocol.transport.security import Security
 from headrace.worker import commands, events
 from headrace.worker.runtime.executor_host import ExecutorHost, build_environment
 from headrace.worker.runtime.link_host import LinkHost

@@ -22,15 +22,15 @@ from headrace.errors import ConfigurationError
 from headrace.executor.launcher import ForkServer
 from headrace.libc import set_malloc_thresholds
 from headrace.memory.shared import SharedMemory
-from headrace.protocol import control
-from headrace.protocol.address import format_address, parse_address, split_addresses
-from headrace.protocol.failover import connect_to_any, leave_when_superseded
-from headrace.protocol.job import WorkerSpec
-from headrace.protocol.module_relay import FetchModules, GetModules, ModuleCache
-from headrace.protocol.peer import PeerMessage
-from headrace.protocol.requests import LeaseNotice, Term
-from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
-from headrace.protocol.transport import Connection, listen
+from headrace.protocol.messages import control
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.peer import PeerMessage
+from headrace.protocol.messages.requests import LeaseNotice, Term
+from headrace.protocol.transport.address import format_address, parse_address, split_addresses
+from headrace.protocol.transport.endpoints import Connection, listen
+from headrace.protocol.transport.failover import connect_to_any, leave_when_superseded
+from headrace.protocol.transport.module_relay import FetchModules, GetModules, ModuleCache
+from headrace.protocol.transport.start_encoder import FactoryChunk, FactorySpool
 from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.exchange.draining import DRAIN_GRACE_S

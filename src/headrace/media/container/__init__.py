@@ -1,0 +1,1 @@
+"""Streams, packets and timestamps of a video or audio file."""

@@ -1,0 +1,83 @@
+"""Reading the packets of a stream."""
+
+import re
+from collections.abc import Callable, Iterator
+from operator import attrgetter
+from typing import Any
+
+import av
+from av.stream import Discard
+
+from headrace.media.container.files import search_file
+from headrace.media.container.restarts import remove_restarts
+from headrace.media.container.streams import OpenStream
+from headrace.media.validation.trailers import RAW_FORMATS, copy_packet, remove_trailer
+
+_IVF_HEADER = re.compile(rb"DKIF")
+
+
+def demux_stream(source: OpenStream, on_error: Callable[[str], None]) -> Iterator["av.Packet[Any]"]:
+    """Yield the packets of the stream that have data, without the restarts of an MPEG clock."""
+    if source.has_discontinuities:
+        packets = remove_restarts(demux_program(source, on_error))
+        return (packet for packet in packets if packet.stream_index == source.stream.index)
+    if source.format_name == "ivf":
+        return _read_ivf_packets(source, on_error)
+    packets = _read_packets(source, [source.stream], on_error)
+    if source.format_name == "mov" and not source.stream.frames:
+        return _reveal_later_parts(packets)
+    if source.format_name in RAW_FORMATS:
+        return remove_trailer(packets, source.stream.cctx.name)
+    return packets
+
+
+def demux_program(
+    source: OpenStream, on_error: Callable[[str], None]
+) -> Iterator["av.Packet[Any]"]:
+    """Yield the packets of all video and audio streams that have the clock of the stream."""
+    streams = source.list_program_streams()
+    for stream in streams:
+        stream.discard = Discard.default
+    return _read_packets(source, streams, on_error)
+
+
+def _reveal_later_parts(packets: Iterator["av.Packet[Any]"]) -> Iterator["av.Packet[Any]"]:
+    """FFmpeg hides the first fragment of each concatenated MP4 file, as if it were a repetition."""
+    first_dts, is_later_part = None, False
+    for index, packet in enumerate(packets):
+        first_dts = packet.dts if index == 0 else first_dts
+        is_later_part = packet.is_discard and (
+            is_later_part or (index > 0 and packet.dts == first_dts)
+        )
+        yield copy_packet(packet, packet.size) if is_later_part else packet
+
+
+def _read_ivf_packets(
+    source: OpenStream, on_error: Callable[[str], None]
+) -> Iterator["av.Packet[Any]"]:
+    """FFmpeg takes the bytes after the declared frames for an incomplete frame."""
+    last_offset = 0
+    for index, packet in enumerate(_read_packets(source, [source.stream], on_error)):
+        is_trailer = packet.is_corrupt and index == source.stream.frames > 0
+        # A concatenated file would be lost.
+        if not is_trailer or search_file(source.file, _IVF_HEADER, last_offset):
+            last_offset = (packet.pos or 0) + packet.size
+            yield packet
+
+
+def _read_packets(
+    source: OpenStream, streams: list[Any], on_error: Callable[[str], None]
+) -> Iterator["av.Packet[Any]"]:
+    """Continue after an error for as long as the demuxer advances in the file."""
+    error_offset = -1
+    while True:
+        try:
+            yield from filter(attrgetter("size"), source.container.demux(*streams))
+            return
+        except av.error.BlockingIOError:
+            pass  # The MPEG-TS demuxer interrupts a long search for a sync byte.
+        except av.FFmpegError as error:
+            on_error(f"{error.strerror} before byte {source.file.tell()}")
+        if source.file.tell() <= error_offset:
+            return
+        error_offset = source.file.tell()

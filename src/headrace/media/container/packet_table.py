@@ -1,0 +1,179 @@
+"""The timestamps and flags of a video's packets, obtained without decoding."""
+
+import io
+import itertools
+from collections.abc import Iterator
+from typing import Any, BinaryIO, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from headrace.errors import MediaError
+from headrace.media.container.files import preserve_offset
+from headrace.media.container.packets import StreamDecoder
+from headrace.media.container.streams import OpenStream
+from headrace.media.container.timestamps import MAX_REORDER_DEPTH, StreamClock
+from headrace.media.validation.bitstream import (
+    MPEG_CODECS,
+    PACKET_HEAD_BYTES,
+    PARSED_CODECS,
+    SLICE_HEAD_BYTES,
+    HeaderParser,
+    PacketHeaders,
+)
+from headrace.media.validation.damage import DamageLog
+from headrace.media.validation.declared_size import iterate_boxes, read_at
+from headrace.media.validation.order_counts import OrderCount
+from headrace.media.validation.parameter_sets import ParameterTracker
+from headrace.storage.reader import is_remote_file, iterate_ranges
+
+# Most packets have their first slice within this many bytes.
+_FIRST_READ_BYTES = 256
+_PACKETS_PER_BATCH = 4096
+
+
+class PacketTable(NamedTuple):
+    """One entry per packet, in decoding order.
+
+    Attributes:
+        is_discarded: An edit list hides the frame.
+        order_counts: The counters of the H.264 or HEVC keyframes that may affect the segment,
+            by index. After a join of open GOPs, which timestamps need not show, FFmpeg may drop
+            frames.
+    """
+
+    pts: NDArray[np.int64]
+    offsets: NDArray[np.int64]
+    is_keyframe: NDArray[np.bool_]
+    is_discarded: NDArray[np.bool_]
+    order_counts: dict[int, OrderCount]
+
+
+def read_mp4_table(source: OpenStream, end_s: float) -> PacketTable | None:
+    """Return the table from the index of an MP4 file, if it allows skipping up to `end_s`."""
+    stream, file = source.stream, source.file
+    if source.format_name != "mov" or not 0 < stream.frames == len(stream.index_entries):
+        return None
+    entries = [(e.timestamp, e.pos, e.is_keyframe, e.is_discard) for e in stream.index_entries]
+    table = _build_table(entries, {})
+    with preserve_offset(file):
+        boxes = _find_sample_boxes(file, stream.index)
+        # Each sample description is a codec record, and only demuxing shows where it changes.
+        if b"stsd" not in boxes or read_at(file, boxes[b"stsd"][0] + 4, 4) != (1).to_bytes(4):
+            return None
+        delays = _read_composition_offsets(file, boxes.get(b"ctts"), len(entries))
+    is_complete = table.offsets[-1] + stream.index_entries[-1].size <= (source.container.size or 0)
+    if delays is None or not is_complete or not source.has_declared_size:
+        return None
+    pts = table.pts + delays
+    if stream.start_time is None or table.is_discarded.all():
+        return None
+    table = table._replace(pts=pts - pts[~table.is_discarded].min() + stream.start_time)
+    with preserve_offset(file):
+        return (
+            _inspect_packets(source, table, end_s) if stream.cctx.name in PARSED_CODECS else table
+        )
+
+
+def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
+    """Demux the stream at least to `end_s`. Return None if no packet can be skipped."""
+    clock, reader = StreamClock(source), StreamDecoder(source, DamageLog(is_tolerated=False))
+    entries: list[tuple[int, int, bool, bool]] = []
+    order_counts: dict[int, OrderCount] = {}
+    parameters = ParameterTracker(source.stream.cctx)
+    late_count = 0
+    try:
+        for packet in reader.scan_packets():
+            headers = parameters.inspect_packet(packet)
+            if packet.pts is None or not parameters.has_independent_keyframes:
+                return None
+            # After a join just beyond the segment, the decoder may return later frames first.
+            is_counted = packet.is_keyframe and late_count <= MAX_REORDER_DEPTH
+            if is_counted and (order_count := parameters.parse_order_count(headers)):
+                order_counts[len(entries)] = order_count
+            entries.append((packet.pts, packet.pos or 0, packet.is_keyframe, packet.is_discard))
+            is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
+            late_count = late_count + 1 if is_late else 0
+            # The leading pictures of the last counted keyframe must be in the table too.
+            if late_count > 2 * MAX_REORDER_DEPTH:
+                break
+    except MediaError:
+        return None
+    return _build_table(entries, order_counts) if entries else None
+
+
+def _build_table(
+    entries: list[tuple[int, int, bool, bool]], order_counts: dict[int, OrderCount]
+) -> PacketTable:
+    values = np.fromiter(itertools.chain.from_iterable(entries), np.int64)
+    pts, offsets, is_keyframe, is_discarded = values.reshape(len(entries), -1).T
+    return PacketTable(pts, offsets, is_keyframe > 0, is_discarded > 0, order_counts)
+
+
+def _inspect_packets(source: OpenStream, table: PacketTable, end_s: float) -> PacketTable | None:
+    """Return `table`, or None if a keyframe before `end_s` depends on earlier parameter sets.
+
+    Each packet of a remote file costs a request, so there only the keyframes are read.
+    """
+    parameters, clock = ParameterTracker(source.stream.cctx), StreamClock(source)
+    parser, is_remote = HeaderParser(source.stream.cctx), is_remote_file(source.file)
+    entries = source.stream.index_entries
+    keyframes = np.flatnonzero(table.is_keyframe).tolist()
+    late_indices = (i for i in keyframes if clock.convert_timestamp(int(table.pts[i])) > end_s)
+    is_read = table.is_keyframe | (not is_remote and source.stream.cctx.name in MPEG_CODECS)
+    indices = np.flatnonzero(is_read[: next(late_indices, len(entries)) + 1]).tolist()
+    for index, headers in _read_headers(source, parser, indices):
+        entry = entries[index]
+        parameters.inspect_headers(headers, entry.is_keyframe)
+        if not parameters.has_independent_keyframes:
+            return None
+        if entry.is_keyframe and (order_count := parameters.parse_order_count(headers)):
+            table.order_counts[index] = order_count
+    return table
+
+
+def _read_headers(
+    source: OpenStream, parser: HeaderParser, indices: list[int]
+) -> Iterator[tuple[int, PacketHeaders]]:
+    """Yield each of `indices` with the headers of its packet."""
+    entries = source.stream.index_entries
+    for start in range(0, len(indices), _PACKETS_PER_BATCH):
+        pending_indices, headers_by_index = indices[start : start + _PACKETS_PER_BATCH], {}
+        for size_bytes in (_FIRST_READ_BYTES, PACKET_HEAD_BYTES):
+            ranges = [(entries[i].pos, min(entries[i].size, size_bytes)) for i in pending_indices]
+            heads = zip(pending_indices, iterate_ranges(source.file, ranges), strict=True)
+            pending_indices = []
+            for index, data in heads:
+                headers = headers_by_index[index] = parser.parse_headers(data)
+                if len(headers.slice_head) < SLICE_HEAD_BYTES and entries[index].size > size_bytes:
+                    pending_indices.append(index)
+        yield from headers_by_index.items()
+
+
+def _find_sample_boxes(file: BinaryIO, track_index: int) -> dict[bytes, tuple[int, int]]:
+    """Return the start and the end offset of each box body in a track's sample table, by type."""
+    box_range = (0, file.seek(0, io.SEEK_END))
+    path = [(b"moov", 0), (b"trak", track_index), (b"mdia", 0), (b"minf", 0), (b"stbl", 0)]
+    for box_type, index in path:
+        boxes = (box for box in iterate_boxes(file, *box_range) if box[0] == box_type)
+        box = next(itertools.islice(boxes, index, None), None)
+        if box is None:
+            return {}
+        box_range = box[1:]
+    return {
+        box_type: (offset, min(end_offset, box_range[1]))
+        for box_type, offset, end_offset in iterate_boxes(file, *box_range)
+    }
+
+
+def _read_composition_offsets(
+    file: BinaryIO, box_range: tuple[int, int] | None, sample_count: int
+) -> Any:
+    """Return each sample's presentation time less its decoding time, which FFmpeg's index omits."""
+    if box_range is None:
+        return 0
+    offset, end_offset = box_range
+    body = read_at(file, offset + 8, max(0, end_offset - offset - 8))
+    counts, delays = np.frombuffer(body, ">i4", len(body) // 8 * 2).reshape(-1, 2).T
+    is_valid = counts.sum() == sample_count and counts.min() >= 0
+    return np.repeat(delays, counts) if is_valid else None

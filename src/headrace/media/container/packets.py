@@ -1,0 +1,312 @@
+"""Decoding of every packet of a stream, and the distinction between damage and a cut.
+
+A recording may start anywhere, and may stop anywhere unless it declares its size. An error before
+its first keyframe or in its last packets is therefore a cut, and any other is damage.
+"""
+
+import bisect
+import io
+import math
+import re
+from collections.abc import Iterator
+from functools import cached_property
+from typing import Any
+
+import av
+import av.logging
+
+from headrace.errors import MediaError
+from headrace.media.container.demuxing import demux_stream
+from headrace.media.container.files import preserve_offset
+from headrace.media.container.streams import AUDIO_FORMATS, LogRecords, OpenStream
+from headrace.media.container.timestamps import FrameClock
+from headrace.media.validation.bitstream import HeaderParser
+from headrace.media.validation.damage import DamageLog
+from headrace.media.validation.declared_size import (
+    find_invalid_mxf_offset,
+    is_flac_excerpt,
+    list_matroska_ends,
+)
+from headrace.media.validation.later_parts import has_equal_live_parts, has_later_part
+from headrace.media.validation.pictures import PictureTracker
+from headrace.media.validation.sequences import SequenceTracker
+from headrace.media.validation.skipped_packets import TAG_PREFIXES, GapTracker
+
+# These demuxers, parsers and decoders skip damaged data. Others also log errors for valid files.
+_SKIPPING_COMPONENTS = ("asf", "avi", "flv", "gif", "matroska,webm", "ogg", "opus")
+# The FLV demuxer takes the missing rest of its last tag for another track.
+_END_OF_FILE_MESSAGE = re.compile(r"prematurely|Truncating packet|EOF|read next track")
+_LIVE_SEGMENT_MESSAGE = "unknown-length element with ID 0x18538067"
+# These formats declare the size of each packet, so even in a recording a whole one is never cut.
+_FRAMED_FORMATS = ("flv", "matroska", "mov")
+# These formats always start with a keyframe.
+_UNCUT_FORMATS = ("ivf", "mxf")
+# The parser flags one of the last packets before the gap.
+_MAX_PACKETS_BEFORE_JOIN = 2
+# A cut leaves one incomplete packet, which the demuxer may report before the parser's last two.
+_MAX_PACKETS_AFTER_CUT = 2
+# These demuxers split a tag or other trailing bytes into any number of packets.
+_RAW_AUDIO_FORMATS = (*AUDIO_FORMATS, "aac", "ac3", "amr", "dts", "eac3", "loas")
+_DURATION_TOLERANCE_S = 0.001
+_MP3_DECODER_DELAY_SAMPLES = 529
+_UNKNOWN_FRAME_COUNT = 0xFFFFFFFF
+
+
+def is_frame_damaged(frame: Any) -> bool:
+    """Return whether the decoder concealed an error in `frame`."""
+    return bool(frame.is_corrupt or frame.decode_error_flags)
+
+
+def find_skip_message(log_records: LogRecords) -> str | None:
+    """Return the first of the captured `log_records` that reports skipped data."""
+    for level, component, text in log_records:
+        if level <= av.logging.ERROR and component in _SKIPPING_COMPONENTS and "pts" not in text:
+            return text.strip()
+    return None
+
+
+class StreamDecoder:
+    """Decodes one stream from its start, and reports all damage to `damage`."""
+
+    def __init__(self, source: OpenStream, damage: DamageLog) -> None:
+        self._source = source
+        self._stream = source.stream
+        self._damage = damage
+        self._is_video = source.stream.type == "video"
+        # An editor cuts the audio of an AVI file within a frame.
+        is_audio_in_avi = source.format_name == "avi" and not self._is_video
+        self._may_stop_anywhere = is_audio_in_avi or not source.has_declared_size
+        may_start_in_gop = self._is_video and source.format_name not in _UNCUT_FORMATS
+        self._is_starting = may_start_in_gop or self._may_stop_anywhere
+        self._pictures = PictureTracker(source.stream.cctx.name)
+        self._pictures.is_enabled &= (
+            source.has_declared_size or source.format_name in _FRAMED_FORMATS
+        )
+        self._parser = HeaderParser(source.stream.cctx)
+        self._sequences = SequenceTracker(source.stream.cctx)
+        self._gaps = GapTracker(source)
+        self._follows_join = False
+        self._keyframe_pts: int | None = None
+        self._all_keyframe_pts: set[int | None] = {None}
+        # The error that is damage if a valid packet follows it, or more packets than after a cut.
+        self._suspected_cause: str | None = None
+        self._later_packet_count = 0
+        self._packet_count = self._size_bytes = self._last_pts = 0
+        # The offset of the last packet before any damage.
+        self._last_offset: int | None = None
+        self._part_ends: list[int] = []
+        if source.format_name == "matroska" and source.excess_bytes:
+            with preserve_offset(source.file):
+                self._part_ends = list_matroska_ends(source.file)
+        # The indexes of the concatenated Matroska files that have given a packet.
+        self._part_indices: set[int] = set()
+
+    def decode_frames(self) -> Iterator[tuple[Any, float]]:
+        """Yield each frame and its time in seconds since the start of the file."""
+        clock = FrameClock(self._source, self._damage)
+        frame, audio_duration_s = None, 0.0
+        for frame, time_s in clock.time_frames(self._decode_packets()):
+            audio_duration_s += 0 if self._is_video else frame.samples / frame.sample_rate
+            yield frame, time_s
+        if frame is None:
+            raise MediaError(f"the file is corrupt: its {self._stream.type} stream has no frames")
+        self._check_length(audio_duration_s)
+
+    def scan_packets(self) -> Iterator["av.Packet[Any]"]:
+        """Yield the packets of a video without decoding them, and report the demuxer's damage."""
+        self._is_starting = False
+        for packet in filter(None, self._demux_packets()):
+            if packet.is_corrupt or self._suspected_cause:
+                self._damage.report_damage(f"packet {self._packet_count} may be damaged")
+            yield packet
+        self._check_length(audio_duration_s=0)
+
+    def is_keyframe(self, frame: Any) -> bool:
+        """Return whether both the container and the codec mark `frame` as a keyframe."""
+        return bool(frame.key_frame) and frame.pts in self._all_keyframe_pts
+
+    def _decode_packets(self) -> Iterator[Any]:
+        for packet in self._demux_packets():
+            for frame in self._decode_packet(packet):
+                self._pictures.add_frame(frame)
+                self._sequences.correct_frame(frame)
+                yield frame
+
+    def _demux_packets(self) -> Iterator["av.Packet[Any] | None"]:
+        """Yield the packets, and then None."""
+        self._check_log(self._source.open_log)
+        packets = demux_stream(self._source, self._suspect_damage)
+        gap_index, is_in_cut_unit = None, False
+        while True:
+            with av.logging.Capture() as log_records:
+                packet = next(packets, None)
+            self._check_log(log_records)
+            # MPEG-PS flags the whole packets of an incomplete last unit, but not its partial one.
+            if packet is not None and self._source.format_name == "mpeg":
+                is_in_cut_unit |= packet.is_corrupt
+                if is_in_cut_unit and not packet.is_corrupt:
+                    is_in_cut_unit = False  # A further packet would show damage.
+                    continue
+            yield packet
+            if packet is None:
+                return
+            # The counters of a transport stream also skip where two files are concatenated.
+            if packet.is_keyframe or self._is_starting:
+                gap_index = None
+            if packet.is_corrupt and self._source.format_name == "mpegts" and gap_index is None:
+                gap_index = self._packet_count
+            if gap_index is not None and self._packet_count >= gap_index + _MAX_PACKETS_BEFORE_JOIN:
+                self._damage.report_damage(f"the file is corrupt: packet {gap_index} has a gap")
+            self._gaps.add_packet(packet)
+            self._packet_count += 1
+            self._size_bytes += packet.size
+            self._last_pts = packet.pts or 0
+            if packet.pos is not None and not self._suspected_cause:
+                self._last_offset = packet.pos
+            if self._part_ends:
+                self._part_indices.add(bisect.bisect(self._part_ends, packet.pos or 0))
+
+    def _decode_packet(self, packet: "av.Packet[Any] | None") -> Iterator[Any]:
+        slice_type = None
+        if packet is not None and packet.is_keyframe and self._is_video:
+            headers = self._parser.parse_headers(memoryview(packet))
+            parameters, slice_type = headers.sequence_parameters, headers.slice_type
+            if self._sequences.must_drain(parameters):
+                yield from self._send_packet(None)
+                self._stream.cctx.flush_buffers()
+            self._sequences.add_keyframe(packet, parameters)
+            self._is_starting = self._follows_join = False
+            self._keyframe_pts = packet.pts
+            self._all_keyframe_pts.add(packet.pts)
+        elif packet is not None and self._pictures.is_at_hevc_start:
+            slice_type = self._parser.parse_headers(memoryview(packet)).slice_type
+        if packet is not None and self._is_starting and self._is_indexed_as_keyframe(packet):
+            self._is_starting, self._keyframe_pts = False, packet.pts
+        if packet is not None and not self._is_starting:
+            self._pictures.add_packet(packet, self._keyframe_pts, slice_type)
+        yield from self._send_packet(packet)
+
+    def _send_packet(self, packet: "av.Packet[Any] | None") -> list[Any]:
+        cause, frames = None, []
+        with av.logging.Capture() as log_records:
+            try:
+                frames = self._stream.decode(packet)
+            except av.FFmpegError as error:
+                cause = error.strerror
+        if packet is not None and packet.is_corrupt and self._source.format_name != "mpegts":
+            cause = "the packet is incomplete"
+        cause = cause or self._find_logged_error(log_records)
+        if any(map(is_frame_damaged, frames)):
+            cause = cause or "a frame has errors"
+            if self._damage.is_tolerated and not self._is_starting:
+                self._damage.report_damage(cause)
+            else:
+                frames = [frame for frame in frames if not is_frame_damaged(frame)]
+        if not cause:
+            self._is_starting &= not frames
+            if self._suspected_cause and packet is not None:
+                self._damage.report_damage(self._suspected_cause)
+        elif not self._is_starting and (
+            packet is None or not self._is_at_join(packet, log_records)
+        ):
+            if self._suspected_cause and self._source.format_name not in _RAW_AUDIO_FORMATS:
+                self._later_packet_count += packet is not None and not packet.is_corrupt
+                if self._later_packet_count > _MAX_PACKETS_AFTER_CUT:
+                    self._damage.report_damage(self._suspected_cause)
+            self._suspect_damage(f"{cause} at packet {self._packet_count}")
+        return frames
+
+    def _is_indexed_as_keyframe(self, packet: "av.Packet[Any]") -> bool:
+        """The flag of a packet comes from its picture header, which may be damaged."""
+        entries = self._stream.index_entries[:1] if not self._may_stop_anywhere else []
+        return any(e.is_keyframe and e.timestamp in (packet.pts, packet.dts) for e in entries)
+
+    def _find_logged_error(self, log_records: LogRecords) -> str | None:
+        codec_name = self._stream.cctx.name
+        if codec_name == "tiff" or (self._damage.is_tolerated and codec_name != "h264"):
+            # A decoder that conceals errors may only log them.
+            errors = (text for level, _, text in log_records if level <= av.logging.ERROR)
+            return next(errors, None)
+        return find_skip_message(log_records)
+
+    def _is_at_join(self, packet: "av.Packet[Any]", log_records: LogRecords) -> bool:
+        """Return whether `packet` is a tag, or an HEVC picture that a join has invalidated."""
+        if not self._is_video:
+            return bytes(packet).lstrip(b"\0").startswith(TAG_PREFIXES)
+        log_text = "".join(text for _, _, text in log_records)
+        pts, keyframe_pts = packet.pts, self._keyframe_pts
+        may_be_leading = pts is None or keyframe_pts is None or pts < keyframe_pts
+        # A picture that repeats a picture order count is dropped, with those that refer to it.
+        self._follows_join |= "Duplicate POC" in log_text
+        self._pictures.is_enabled &= not self._follows_join
+        return "POC" in log_text and (self._follows_join or may_be_leading)
+
+    def _check_log(self, log_records: LogRecords) -> None:
+        message = find_skip_message(log_records)
+        # The FLV demuxer reads on after the declared end.
+        if not message or (self._source.format_name == "flv" and self._source.excess_bytes):
+            return
+        if _LIVE_SEGMENT_MESSAGE in message and self._has_equal_live_parts:
+            self._check_log([record for record in log_records if record[2].strip() != message])
+        elif not (self._may_stop_anywhere and _END_OF_FILE_MESSAGE.search(message)):
+            self._suspect_damage(message)
+
+    @cached_property
+    def _has_equal_live_parts(self) -> bool:
+        return has_equal_live_parts(self._source)
+
+    def _suspect_damage(self, cause: str) -> None:
+        self._suspected_cause = self._suspected_cause or f"the file is corrupt: {cause}"
+        if not self._may_stop_anywhere:
+            self._damage.report_damage(self._suspected_cause)
+
+    def _check_length(self, audio_duration_s: float) -> None:
+        if cause := self._find_shortfall(audio_duration_s):
+            self._damage.report_damage(f"the file is truncated or corrupt: {cause}")
+
+    def _find_shortfall(self, audio_duration_s: float) -> str | None:
+        """Describe what the index or the header declares and is missing."""
+        source, stream = self._source, self._stream
+        if missing_count := self._pictures.count_missing_frames():
+            return f"{missing_count} of its {self._packet_count} packets give no frame"
+        if len(self._part_indices) < len(self._part_ends):
+            return f"only {len(self._part_indices)} of its {len(self._part_ends)} parts can be read"
+        if offset := self._gaps.find_skipped_offset():
+            return f"the packet at byte {offset} has an invalid header"
+        if self._last_offset and has_later_part(source, self._last_offset):
+            return f"FFmpeg cannot continue its {stream.type} with the stream of a later part"
+        if source.format_name in ("mov", "avi") and source.has_declared_size:
+            indexed_bytes = sum(entry.size for entry in stream.index_entries)
+            if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":
+                return f"its {stream.type} stream has {self._size_bytes} of {indexed_bytes} bytes"
+        elif source.format_name == "mxf" and self._is_video:
+            if self._packet_count < (stream.duration or 0):
+                return f"it has {self._packet_count} of {stream.duration} frames"
+        elif source.format_name == "mxf" and source.excess_bytes is not None:
+            # Audio may validly be shorter than the duration, which is that of all tracks.
+            declared_s = float((stream.duration or math.inf) * stream.time_base)
+            end_offset = source.file.seek(0, io.SEEK_END) - max(0, source.excess_bytes)
+            if audio_duration_s < declared_s - _DURATION_TOLERANCE_S and (
+                offset := find_invalid_mxf_offset(source.file, end_offset)
+            ):
+                return f"it has no valid element at byte {offset}"
+        elif source.format_name == "ivf":
+            # Some writers declare a duration, which counts frames only at one tick per frame.
+            if self._last_pts < self._packet_count < stream.frames < _UNKNOWN_FRAME_COUNT:
+                return f"it has {self._packet_count} of {stream.frames} frames"
+        elif source.format_name in AUDIO_FORMATS and not source.has_declared_size:
+            return _find_missing_samples(source, audio_duration_s)
+        return None
+
+
+def _find_missing_samples(source: OpenStream, duration_s: float) -> str | None:
+    stream = source.stream
+    if source.container.duration_estimation_method != "stream" or is_flac_excerpt(source.file):
+        return None
+    declared_s = float((stream.duration or 0) * stream.time_base)
+    missing_count = round((declared_s - duration_s) * stream.cctx.sample_rate)
+    # An MP3 file that was cut without encoding has no padding to flush the decoder.
+    is_delay = source.format_name == "mp3" and missing_count == _MP3_DECODER_DELAY_SAMPLES
+    if declared_s - duration_s <= _DURATION_TOLERANCE_S or is_delay:
+        return None
+    return f"it has {duration_s:.3f} of {declared_s:.3f} s"

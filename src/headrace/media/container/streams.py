@@ -1,0 +1,236 @@
+"""Opening the main video or audio stream of a file with FFmpeg."""
+
+import io
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
+from operator import attrgetter
+from types import SimpleNamespace
+from typing import Any, BinaryIO, Literal
+
+import av
+import av.logging
+from av.container import InputContainer
+from av.stream import Discard, Disposition
+
+from headrace.errors import MediaError
+from headrace.media.container.files import open_view, preserve_offset
+from headrace.media.validation.damage import DamageLog
+from headrace.media.validation.declared_size import measure_id3_tags, read_at, read_declared_size
+from headrace.units import KIB
+
+MAX_FRAME_PIXELS = 16384 * 8192
+
+# These formats have one stream without timestamps, whose header has the exact duration or none.
+AUDIO_FORMATS = ("aiff", "ape", "au", "caf", "flac", "mp3", "nistsphere", "tta", "w64", "wav", "wv")
+_OTHER_FORMATS = (
+    "aac,ac3,amr,asf,avi,dts,dv,eac3,flv,gif,h264,hevc,ivf,loas,m4v,matroska,mov,mpeg,mpegts,"
+    "mpegvideo,mxf,nut,obu,ogg,yuv4mpegpipe"
+)
+
+_CONTAINER_OPTIONS = {
+    # Playlists (HLS, DASH, concat) and references in MP4 files would open other files or URLs.
+    "protocol_whitelist": "none",
+    "format_whitelist": ",".join((*AUDIO_FORMATS, _OTHER_FORMATS)),
+    # Generated timestamps are in the wrong order for H.264 with B-frames in AVI.
+    "fflags": "-genpts",
+}
+_PROBE_OPTIONS = {"max_pixels": str(MAX_FRAME_PIXELS)}
+_NO_PROBE_OPTIONS = {"codec_whitelist": "none"}
+_MAX_PROBED_TAG_BYTES = 512 * KIB
+# As much as the ffmpeg command reads before it selects a stream.
+_PROBE_BYTES = 5_000_000
+
+LogRecords = list[tuple[int, str, str]]
+
+
+@dataclass(frozen=True)
+class OpenStream:
+    """The stream to decode.
+
+    Attributes:
+        excess_bytes: What the file has beyond its declared size, or None if it declares none.
+        open_log: The errors that FFmpeg logged while it read the start of the file.
+    """
+
+    file: BinaryIO
+    container: InputContainer
+    stream: Any
+    excess_bytes: int | None
+    open_log: LogRecords
+
+    @property
+    def format_name(self) -> str:
+        return self.container.format.name.partition(",")[0]
+
+    @property
+    def has_declared_size(self) -> bool:
+        return self.excess_bytes is not None
+
+    @property
+    def has_discontinuities(self) -> bool:
+        """Whether the timestamps may restart, as in concatenated MPEG streams."""
+        return bool(self.container.format.flags & av.format.Flags.ts_discont.value)
+
+    def list_program_streams(self) -> list[Any]:
+        """Return the video and audio streams that have the clock of `stream`."""
+        streams: Iterable[Any] = self.container.streams
+        if len(programs := self.container.programs) > 1:
+            index = self.stream.index
+            matches = (p.streams for p in programs if any(s.index == index for s in p.streams))
+            streams = next(matches, [self.stream])
+        return [stream for stream in streams if stream.type in ("video", "audio")]
+
+    @contextmanager
+    def reopen_stream(self, stream_index: int) -> Iterator["OpenStream"]:
+        """Open a stream of the same file from its start, with a demuxer of its own.
+
+        This stream must not be read within the block.
+        """
+        with preserve_offset(self.file), av.logging.Capture(), _open_container(self.file) as copy:
+            yield replace(self, container=copy, stream=copy.streams[stream_index])
+
+
+@contextmanager
+def open_stream(
+    file: BinaryIO, kind: Literal["video", "audio"], damage: DamageLog
+) -> Iterator[OpenStream]:
+    """Open the main `kind` stream of `file`. FFmpeg errors in the block become `MediaError`."""
+    excess_bytes = _measure_excess(file, damage)
+    head = read_at(file, 0, 8)
+    # The index of an MP4 file says all that FFmpeg would learn by decoding the first frames.
+    is_indexed = kind == "video" and head.endswith(b"ftyp") and excess_bytes is not None
+    if excess_bytes and excess_bytes > 0 and head.startswith(b"GIF8"):
+        # FFmpeg would decode what follows the trailer.
+        file = io.BytesIO(read_at(file, 0, -1)[:-excess_bytes])
+    # Some components report damage only in the log, which `av.logging.Capture` collects.
+    if (av.logging.get_level() or 0) < av.logging.ERROR:
+        av.logging.set_level(av.logging.ERROR)
+    av.logging.set_skip_repeated(False)
+    try:
+        with av.logging.Capture() as open_log:
+            options = _NO_PROBE_OPTIONS if is_indexed else _PROBE_OPTIONS
+            container = _open_container(file, options)
+        if is_indexed:
+            open_log.clear()  # It names the decoders that were not allowed.
+            if not all(stream.frames for stream in container.streams.video):
+                # The header of a fragmented file has no samples that show the decoder's delay.
+                container.close()
+                with av.logging.Capture() as open_log:
+                    container = _open_container(file)
+        with container:
+            stream = _select_stream(file, container, kind)
+            _configure_decoder(stream.cctx, damage)
+            yield OpenStream(file, container, stream, excess_bytes, open_log)
+    except av.FFmpegError as error:
+        raise MediaError(
+            f"the file is corrupt, truncated or not in a supported {kind} format: {error.strerror}"
+        ) from error
+
+
+def open_transport_stream(data: bytes) -> InputContainer:
+    """Open any piece of an MPEG-TS file, without decoding a packet."""
+    return _open_container(io.BytesIO(data), _NO_PROBE_OPTIONS, "mpegts")
+
+
+def _open_container(
+    file: BinaryIO, options: dict[str, str] = _PROBE_OPTIONS, format_name: str | None = None
+) -> InputContainer:
+    if (tag_bytes := measure_id3_tags(file)) > _MAX_PROBED_TAG_BYTES:
+        # FFmpeg would take the file for MP3. It still reads the tag, which may trim the audio.
+        with _open_container(open_view(file, tag_bytes), _NO_PROBE_OPTIONS) as untagged:
+            format_name = untagged.format.name.partition(",")[0]
+    file.seek(0)
+    container: InputContainer = av.open(
+        _hide_name(file), "r", format_name, options=options, container_options=_CONTAINER_OPTIONS
+    )
+    return container
+
+
+def _hide_name(file: BinaryIO) -> Any:
+    """Given a URL, FFmpeg reads up to 16 MiB after each seek, and trusts its extension."""
+    return SimpleNamespace(read=file.read, seek=file.seek, tell=file.tell)
+
+
+def _measure_excess(file: BinaryIO, damage: DamageLog) -> int | None:
+    """Return the size of `file` less its declared size, and report a negative result."""
+    file_bytes = file.seek(0, io.SEEK_END)
+    if not file_bytes:
+        raise MediaError("the file is empty")
+    try:
+        declared_bytes = read_declared_size(file, file_bytes)
+    except MediaError as error:
+        damage.report_damage(str(error))
+        return None
+    if declared_bytes and declared_bytes > file_bytes:
+        damage.report_damage(
+            f"the file is truncated: it has {file_bytes} bytes, "
+            f"but declares at least {declared_bytes}"
+        )
+    return None if declared_bytes is None else file_bytes - declared_bytes
+
+
+def _select_stream(
+    file: BinaryIO, container: InputContainer, kind: Literal["video", "audio"]
+) -> Any:
+    candidates: list[Any] = [
+        stream
+        for stream in container.streams
+        if stream.type == kind and Disposition.attached_pic not in stream.disposition
+    ]
+    if not candidates:
+        raise MediaError(f"the file has no {kind} stream")
+    # Phones record spatial audio, which FFmpeg cannot decode, beside a stereo track.
+    if not (candidates := [stream for stream in candidates if stream.cctx is not None]):
+        raise MediaError(f"FFmpeg has no decoder for the file's {kind} stream")
+    if kind == "audio" and len(candidates) > 1:
+        indices = _find_started_streams(file, {stream.index for stream in candidates})
+        candidates = [stream for stream in candidates if stream.index in indices] or candidates
+    selected_stream = max(candidates, key=_rank_video if kind == "video" else _rank_audio)
+    for stream in container.streams:
+        stream.discard = Discard.default if stream.index == selected_stream.index else Discard.all
+    return selected_stream
+
+
+def _find_started_streams(file: BinaryIO, indices: set[int]) -> set[int]:
+    """Return those of the stream `indices` that have a packet near the start of the file."""
+    pending_indices, size_bytes = set(indices), 0
+    with (
+        preserve_offset(file),
+        av.logging.Capture(),
+        suppress(av.FFmpegError),
+        _open_container(file) as container,
+    ):
+        for packet in filter(attrgetter("size"), container.demux()):
+            pending_indices.discard(packet.stream_index)
+            if not pending_indices or (size_bytes := size_bytes + packet.size) > _PROBE_BYTES:
+                break
+    return indices - pending_indices
+
+
+def _rank_audio(stream: Any) -> tuple[bool, bool, int]:
+    """Prefer a default stream and then one with more channels, as the ffmpeg command does."""
+    channel_count = stream.cctx.layout.nb_channels
+    return channel_count > 0, Disposition.default in stream.disposition, channel_count
+
+
+def _rank_video(stream: Any) -> tuple[bool, bool, int]:
+    """Prefer a default stream and then a larger one, as the ffmpeg command does."""
+    pixel_count = stream.cctx.width * stream.cctx.height if stream.cctx else 0
+    return pixel_count > 0, Disposition.default in stream.disposition, pixel_count
+
+
+def _configure_decoder(decoder: Any, damage: DamageLog) -> None:
+    # The engine runs one decoder per core. Frame threads can also lose errors (journal/media.md).
+    decoder.thread_count = 1
+    # "explode" rejects valid H.264 that was cut at an open GOP. That decoder flags damaged frames.
+    # In TIFF, it rejects any tag that FFmpeg does not know.
+    conceals_errors = damage.is_tolerated or decoder.name in ("h264", "tiff")
+    error_detection = "crccheck" if conceals_errors else "crccheck+explode"
+    decoder.options = {**_PROBE_OPTIONS, "err_detect": error_detection}
+    if decoder.type == "video":
+        # Otherwise the decoder keeps the cropped columns on the left that align its buffers.
+        decoder.flags |= av.codec.context.Flags.unaligned
+    if damage.is_tolerated and decoder.name == "hevc":
+        # Otherwise it drops every picture that depends on a lost one.
+        decoder.flags |= av.codec.context.Flags.output_corrupt

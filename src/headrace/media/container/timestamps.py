@@ -1,0 +1,188 @@
+"""The time of each frame, in seconds since the start of the file."""
+
+import itertools
+import math
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from typing import Any
+
+import av
+
+from headrace.media.container.demuxing import demux_program, demux_stream
+from headrace.media.container.restarts import (
+    MAX_JITTER_S,
+    MAX_REVERSIBLE_STEP_S,
+    StreamPosition,
+    measure_restart_steps,
+)
+from headrace.media.container.streams import AUDIO_FORMATS, OpenStream
+from headrace.media.validation.damage import DamageLog
+
+MAX_REORDER_DEPTH = 16
+
+# These formats store only the decoding timestamps of reordered video.
+_DECODING_ORDER_FORMATS = ("asf", "avi")
+# FFmpeg computes the timestamps of these formats from one sample rate.
+_RAW_AUDIO_FORMATS = ("aac", "ac3", "amr", "dts", "eac3", "loas")
+
+
+class StreamClock:
+    """Converts the timestamps of one stream."""
+
+    def __init__(self, source: OpenStream) -> None:
+        self.tick_s = float(source.stream.time_base)
+        self._offset_s = -round(_find_start_s(source) / self.tick_s) * self.tick_s
+
+    def convert_timestamp(self, timestamp: int) -> float:
+        """Return `timestamp` in seconds, and 0 for a time before the start of the file."""
+        return _round_time(timestamp * self.tick_s + self._offset_s)
+
+
+class FrameClock(StreamClock):
+    """Gives all frames of a stream times that never decrease."""
+
+    def __init__(self, source: OpenStream, damage: DamageLog) -> None:
+        super().__init__(source)
+        self._source = source
+        self._damage = damage
+        # FFmpeg computes their timestamps from byte offsets, which is wrong for ADPCM.
+        self._counts_samples = source.format_name in AUDIO_FORMATS
+        self._position = StreamPosition()
+        self._time_s = self._expected_time_s = 0.0
+        self._has_frame = False
+        # After one wrong presentation timestamp, FFmpeg's best effort is the decoding timestamp.
+        self._prefers_pts = False
+        self._sample_rate = 0
+        # In these formats, a frame's duration is one tick, which may be much shorter.
+        self._frame_interval_s = 0.0
+        if source.format_name in _DECODING_ORDER_FORMATS and source.stream.type == "video":
+            self._frame_interval_s = 1 / float(source.stream.guessed_rate or math.inf)
+
+    def time_frames(self, frames: Iterable[Any]) -> Iterator[tuple[Any, float]]:
+        """Yield each frame with its time. One that follows a gap waits for the next frame."""
+        held_frame, held_s = None, 0.0
+        for frame in frames:
+            if held_frame is not None:
+                held_s = self._correct_late_time(held_frame, held_s, frame)
+                yield held_frame, self._advance_clock(held_frame, held_s)
+                held_frame = None
+            declared_s = self._read_declared_time(frame)
+            if declared_s is not None and self._follows_gap(declared_s):
+                held_frame, held_s = frame, declared_s
+            else:
+                yield frame, self._advance_clock(frame, declared_s)
+        if held_frame is not None:
+            yield held_frame, self._advance_clock(held_frame, held_s)
+
+    def _correct_late_time(self, frame: Any, declared_s: float, next_frame: Any) -> float:
+        """The timestamp of `frame` is wrong if that of `next_frame` lies in the gap before it."""
+        position, has_pts = self._position, next_frame.pts is not None
+        timestamp = next_frame.pts if has_pts else next_frame.best_effort_timestamp
+        if timestamp is None:
+            return declared_s
+        next_s: float = timestamp * self.tick_s + self._offset_s
+        earliest_s = position.start_s - position.offset_s - MAX_JITTER_S
+        # Timestamps that are in decoding order step back by a frame, and FFmpeg replaces them.
+        if not earliest_s <= next_s < declared_s - 1.5 * frame.duration * self.tick_s:
+            return declared_s
+        self._prefers_pts |= frame.pts == frame.best_effort_timestamp
+        return min(next_s, position.end_s - position.offset_s)
+
+    def _read_declared_time(self, frame: Any) -> float | None:
+        timestamp, is_first = frame.best_effort_timestamp, not self._has_frame
+        self._has_frame = True
+        if self._prefers_pts and frame.pts is not None:
+            timestamp = frame.pts
+        if self._source.format_name in _RAW_AUDIO_FORMATS:
+            self._sample_rate = self._sample_rate or frame.sample_rate
+            self._counts_samples |= frame.sample_rate != self._sample_rate
+        if timestamp is None or self._counts_samples:
+            return None
+        time_s: float = timestamp * self.tick_s
+        if is_first and frame.pts is None:
+            # The frame has only a decoding timestamp, which is late by the decoder's delay.
+            self._offset_s = self._estimate_start_s(time_s + self._offset_s) - time_s
+        return time_s + self._offset_s
+
+    def _estimate_start_s(self, decoding_time_s: float) -> float:
+        """Return how much later than the other streams the first frame is shown."""
+        if not self._frame_interval_s or len(self._source.list_program_streams()) < 2:
+            return 0.0
+        delay_s: float = self._source.stream.cctx.reorder_depth * self._frame_interval_s
+        return decoding_time_s - delay_s if decoding_time_s - delay_s > MAX_JITTER_S else 0.0
+
+    def _follows_gap(self, declared_s: float) -> bool:
+        return declared_s + self._position.offset_s > self._expected_time_s + MAX_JITTER_S
+
+    def _advance_clock(self, frame: Any, declared_s: float | None) -> float:
+        position, time_s = self._position, self._expected_time_s
+        duration_s = frame.duration * self.tick_s
+        if frame.pts is None and frame.duration == 1:
+            duration_s = max(duration_s, self._frame_interval_s)
+        if declared_s is None:
+            position.advance_clock(time_s - position.offset_s, duration_s)
+        else:
+            if position.is_step_back(declared_s):
+                if self._may_be_reordered(frame, declared_s, duration_s):
+                    return self._time_s
+                self._step_back(declared_s)
+            position.advance_clock(declared_s, duration_s)
+            time_s = _round_time(declared_s + position.offset_s)
+        self._time_s = max(self._time_s, time_s)
+        if self._counts_samples:
+            self._expected_time_s += frame.samples / frame.sample_rate
+        else:
+            self._expected_time_s = _round_time(self._time_s + duration_s)
+        return self._time_s
+
+    def _may_be_reordered(self, frame: Any, declared_s: float, duration_s: float) -> bool:
+        """A file that was remuxed from AVI has timestamps in decoding order, which step back."""
+        stream, position = self._source.stream, self._position
+        if stream.type != "video" or not stream.cctx.reorder_depth or frame.pts is None:
+            return False
+        step_s = position.start_s - position.offset_s - declared_s
+        may_be_restart = frame.key_frame and frame.dts is not None
+        return not may_be_restart and step_s <= MAX_REORDER_DEPTH * duration_s
+
+    def _step_back(self, declared_s: float) -> None:
+        position = self._position
+        step_s = position.end_s - declared_s - position.offset_s
+        if position.cancel_gap(declared_s):
+            if step_s <= MAX_REVERSIBLE_STEP_S:
+                return
+            self._damage.report_damage(
+                f"the file is corrupt: the timestamps of several frames are {step_s:.3f} s late"
+            )
+        elif step_s > MAX_REVERSIBLE_STEP_S:
+            step_s = max(step_s, next(self._restart_steps, 0.0))
+        position.restart_clock(declared_s, position.offset_s + step_s)
+
+    @cached_property
+    def _restart_steps(self) -> Iterator[float]:
+        """All streams take the same steps, which keeps them in sync."""
+        if self._source.has_discontinuities or len(self._source.list_program_streams()) < 2:
+            return iter([])
+        with self._source.reopen_stream(self._source.stream.index) as source:
+            return iter(measure_restart_steps(demux_program(source, on_error=lambda _: None)))
+
+
+def _round_time(time_s: float) -> float:
+    return max(0.0, round(time_s, 9))
+
+
+def _find_start_s(source: OpenStream) -> float:
+    """Return the earliest timestamp of the streams that have the clock of the stream."""
+    container, streams = source.container, source.list_program_streams()
+    start_s = (container.start_time or 0) / av.time_base
+    if len(container.programs) > 1:
+        starts_s = [float(s.start_time * s.time_base) for s in streams if s.start_time is not None]
+        return min(starts_s, default=start_s)
+    video = next((stream for stream in streams if stream.type == "video" and stream.cctx), None)
+    if source.format_name == "asf" and start_s and video and video.cctx.reorder_depth:
+        # FFmpeg's start time ignores a stream without presentation timestamps.
+        with source.reopen_stream(video.index) as copy:
+            packets = demux_stream(copy, on_error=lambda _: None)
+            packet = next(itertools.islice(packets, video.cctx.reorder_depth, None), None)
+            if packet is not None and packet.dts is not None:
+                return min(start_s, float(packet.dts * packet.time_base))
+    return start_s

@@ -1,0 +1,169 @@
+"""Decoding of image files to upright sRGB arrays with Pillow."""
+
+import io
+import itertools
+import struct
+import warnings
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, BinaryIO
+
+import numpy as np
+import pillow_heif
+from numpy.typing import NDArray
+from PIL import ExifTags, Image, ImageFile, PngImagePlugin, UnidentifiedImageError
+
+from headrace.errors import MediaError
+from headrace.media.image import png
+from headrace.media.image.colors import convert_to_srgb, flatten_image
+from headrace.media.image.jpeg import JPEG_SIGNATURE, split_jpeg
+from headrace.media.image.tiff import TIFF_SIGNATURES, read_float_tiff
+from headrace.media.rows import Crop, Size, compute_center_margins
+from headrace.media.validation.declared_size import read_at
+
+pillow_heif.register_heif_opener(decode_threads=0, thumbnails=False, depth_images=False)
+
+# EPS is excluded because Pillow runs Ghostscript on it.
+FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "BMP", "TIFF", "AVIF", "HEIF", "JPEG2000", "PPM")
+MAX_PNG_METADATA_BYTES = 256 << 20
+
+# Deflate expands by at most 1032, and a pixel has at least one bit. JPEG and BMP expand less.
+_MAX_PIXELS_PER_BYTE = 1032 * 8
+_BOUNDED_EXPANSION_FORMATS = ("PNG", "JPEG", "MPO", "BMP")
+_REDUCED_IMAGE = 1
+_PILLOW_ERRORS = (
+    OSError,
+    SyntaxError,
+    ValueError,
+    EOFError,
+    RuntimeError,
+    struct.error,
+    zlib.error,
+)
+_PILLOW_SETTINGS = (
+    # Several machine learning libraries enable this option when they are imported.
+    (ImageFile, "LOAD_TRUNCATED_IMAGES", False),
+    (PngImagePlugin, "MAX_TEXT_CHUNK", MAX_PNG_METADATA_BYTES),
+    (PngImagePlugin, "MAX_TEXT_MEMORY", MAX_PNG_METADATA_BYTES),
+)
+
+# The keys are EXIF orientations. Those from 5 to 8 exchange the width and the height.
+_TRANSPOSITIONS = {
+    2: Image.Transpose.FLIP_LEFT_RIGHT,
+    3: Image.Transpose.ROTATE_180,
+    4: Image.Transpose.FLIP_TOP_BOTTOM,
+    5: Image.Transpose.TRANSPOSE,
+    6: Image.Transpose.ROTATE_270,
+    7: Image.Transpose.TRANSVERSE,
+    8: Image.Transpose.ROTATE_90,
+}
+
+
+def read_image(file: BinaryIO, size: Size | None, crop: Crop | None) -> NDArray[np.uint8]:
+    """Return the first image in `file`, scaled to `size`, or raise `MediaError`."""
+    try:
+        with _override_pillow_settings():
+            image = _load_image(file)
+            orientation = _read_orientation(image)
+    except UnidentifiedImageError as error:
+        raise MediaError(
+            f"the file is corrupt or not in a supported image format ({', '.join(FORMATS)})"
+        ) from error
+    except Image.DecompressionBombError as error:
+        raise MediaError(f"the image is too large: {error}") from error
+    except _PILLOW_ERRORS as error:
+        raise MediaError(f"the image is truncated or corrupt: {error}") from error
+
+    icc_profile = image.info.get("icc_profile")
+    image = flatten_image(image)
+    if size is not None:
+        width, height = image.size
+        stored_size = size[::-1] if orientation in (5, 6, 7, 8) else size
+        top, left = compute_center_margins((height, width), stored_size) if crop else (0, 0)
+        box = (left, top, width - left, height - top)
+        image = image.resize(stored_size[::-1], Image.Resampling.BILINEAR, box)
+    if orientation in _TRANSPOSITIONS:
+        image = image.transpose(_TRANSPOSITIONS[orientation])
+    return np.array(convert_to_srgb(image, icc_profile))
+
+
+@contextmanager
+def _override_pillow_settings() -> Iterator[None]:
+    previous_values = [getattr(module, name) for module, name, _ in _PILLOW_SETTINGS]
+    try:
+        for module, name, value in _PILLOW_SETTINGS:
+            setattr(module, name, value)
+        yield
+    finally:
+        for (module, name, _), value in zip(_PILLOW_SETTINGS, previous_values, strict=True):
+            setattr(module, name, value)
+
+
+def _load_image(file: BinaryIO) -> Image.Image:
+    file_bytes = file.seek(0, io.SEEK_END)
+    signature = read_at(file, 0, len(png.PNG_SIGNATURE))
+    if signature == png.PNG_SIGNATURE:
+        chunks = png.read_chunks(file)
+        image = _open_image(file := png.join_chunks(chunks), file_bytes)
+        png.check_pixel_data(chunks)
+        if image.tile[0].args == "RGB;16B" and "transparency" in image.info:
+            _apply_16_bit_color_key(image, file)
+    elif signature.startswith(JPEG_SIGNATURE):
+        jpeg = split_jpeg(read_at(file, 0, -1))
+        try:
+            image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
+        except _PILLOW_ERRORS:
+            jpeg = jpeg._replace(metadata=jpeg.list_valid_metadata())
+            image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
+        if (verified := jpeg.verify_scans(image)) is not jpeg:
+            image = _open_image(verified.open_file(jpeg.metadata), file_bytes)
+    else:
+        try:
+            image = _open_image(file, file_bytes)
+        except UnidentifiedImageError:
+            if signature.startswith(TIFF_SIGNATURES) and (float_image := read_float_tiff(file)):
+                return float_image
+            raise
+        if image.format == "TIFF":
+            _skip_thumbnails(image, is_canon_raw=read_at(file, 8, 3) == b"CR\2")
+    image.load()
+    return image
+
+
+def _open_image(file: BinaryIO, file_bytes: int) -> ImageFile.ImageFile:
+    image = Image.open(file, formats=FORMATS)
+    is_bounded = image.format in _BOUNDED_EXPANSION_FORMATS
+    if is_bounded and image.width * image.height > file_bytes * _MAX_PIXELS_PER_BYTE:
+        raise MediaError(
+            f"the image is truncated or corrupt: {file_bytes} bytes cannot hold the "
+            f"{image.width}x{image.height} pixels that its header declares"
+        )
+    return image
+
+
+def _skip_thumbnails(image: Any, is_canon_raw: bool) -> None:
+    """Move to the first directory of a TIFF file that has the full resolution."""
+    for index in itertools.count(1):
+        if not (is_canon_raw or image.tag_v2.get(ExifTags.Base.NewSubfileType, 0) & _REDUCED_IMAGE):
+            return
+        if is_canon_raw or not image.tag_v2.next:
+            raise MediaError("the file has only a preview that can be decoded, as in camera raw")
+        image.seek(index)
+
+
+def _read_orientation(image: Image.Image) -> Any:
+    """Return the EXIF orientation. Viewers ignore metadata that they cannot parse."""
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            return image.getexif().get(ExifTags.Base.Orientation)
+    except (*_PILLOW_ERRORS, TypeError):
+        return None
+
+
+def _apply_16_bit_color_key(image: ImageFile.ImageFile, file: BinaryIO) -> None:
+    """Add an alpha channel. Pillow keeps only the high bytes, so the low ones are decoded again."""
+    low_bytes = Image.open(file, formats=["PNG"])
+    low_bytes.tile = [low_bytes.tile[0]._replace(args="RGB;16L")]
+    samples = np.asarray(low_bytes) | np.asarray(image).astype(np.uint16) << 8
+    image.putalpha(Image.fromarray((samples != image.info.pop("transparency")).any(axis=-1)))

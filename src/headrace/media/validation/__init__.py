@@ -1,0 +1,1 @@
+"""Checks for damage that FFmpeg does not report."""

@@ -1,0 +1,80 @@
+"""Which packets of a video must give a frame."""
+
+from typing import Any
+
+import av
+
+from headrace.media.validation.bitstream import AV1_CODEC, H264_NON_IDR_SLICE, MPEG2_CODECS
+
+# These decoders ignore a picture whose start code or header is damaged.
+_TRACKED_CODECS = ("h264", "hevc", AV1_CODEC, "mpeg1video", "mpeg2video", "mpeg4", "flv")
+# A packet up to this size may only end a sequence or repeat the previous picture, except in AV1.
+_MAX_MARKER_BYTES = 16
+# The unit types of an open GOP's keyframe, its leading pictures, and those that a cut breaks.
+_HEVC_CRA, _HEVC_LEADING_TYPES, _HEVC_RASL_TYPES = 21, (6, 7, 8, 9), (8, 9)
+
+
+class PictureTracker:
+    """Finds the pictures that a decoder drops without an error.
+
+    It gives up where a valid packet may give no frame. H.264 may have one field per packet, and
+    after a cut or a join at a keyframe without an IDR picture, the decoder drops that keyframe and
+    any number of other frames.
+    """
+
+    def __init__(self, codec_name: str) -> None:
+        self._is_h264 = codec_name == "h264"
+        self._decodes_leading_pictures = codec_name in MPEG2_CODECS
+        self._max_marker_bytes = 0 if codec_name == AV1_CODEC else _MAX_MARKER_BYTES
+        self._keyframe_count = 0
+        # Whether the next packet can be the first HEVC keyframe or one of its leading pictures.
+        self.is_at_hevc_start = codec_name == "hevc"
+        self.is_enabled = codec_name in _TRACKED_CODECS
+        self._pending_pts: set[int] = set()
+        # The pending keyframes without an IDR picture.
+        self._open_keyframe_pts: set[int] = set()
+        # AVI and ASF have no timestamps to match, so pictures are counted while GOPs are closed.
+        self._untimed_count = 0
+        self._counts_pictures = self._is_h264
+
+    def add_packet(
+        self, packet: "av.Packet[Any]", keyframe_pts: int | None, slice_type: int | None
+    ) -> None:
+        """Record a `packet` of the GOP that starts at `keyframe_pts`, before it is decoded.
+
+        `slice_type` is None unless the packet is a keyframe or `is_at_hevc_start` is set.
+        """
+        if self.is_at_hevc_start:
+            expected_types = _HEVC_LEADING_TYPES if self._keyframe_count else (_HEVC_CRA,)
+            self.is_at_hevc_start = slice_type in expected_types
+            # A muxer may have given the keyframe a PTS below those of its leading pictures.
+            if self.is_at_hevc_start and slice_type in _HEVC_RASL_TYPES:
+                return
+        self._counts_pictures &= slice_type != H264_NON_IDR_SLICE
+        if packet.pts is None and not packet.is_corrupt and packet.size > self._max_marker_bytes:
+            self._untimed_count += 1
+        if not self.is_enabled or packet.pts is None:
+            return
+        self._keyframe_count += packet.is_keyframe
+        if self._is_h264 and slice_type == H264_NON_IDR_SLICE:
+            self._open_keyframe_pts.add(packet.pts)
+        if packet.is_discard or packet.is_corrupt or packet.size <= self._max_marker_bytes:
+            return
+        # A leading picture loses its references at a cut. After a join, only MPEG-1 and MPEG-2
+        # decode it with the pictures of the previous part.
+        has_references = self._decodes_leading_pictures and self._keyframe_count > 1
+        if keyframe_pts is not None and (packet.pts >= keyframe_pts or has_references):
+            self._pending_pts.add(packet.pts)
+
+    def add_frame(self, frame: Any) -> None:
+        self._untimed_count -= frame.pts is None
+        self._pending_pts.discard(frame.pts)
+        self._open_keyframe_pts.discard(frame.pts)
+        if self._is_h264 and frame.interlaced_frame:
+            self.is_enabled = False
+
+    def count_missing_frames(self) -> int:
+        """Call it after the decoder is flushed."""
+        if not self.is_enabled or self._open_keyframe_pts:
+            return 0
+        return len(self._pending_pts) + self._counts_pictures * max(0, self._untimed_count)

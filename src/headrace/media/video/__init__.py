@@ -1,0 +1,128 @@
+"""The video decoding stage."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import KW_ONLY, dataclass
+from numbers import Integral, Real
+from typing import TYPE_CHECKING, BinaryIO
+
+from headrace.errors import ConfigurationError, MediaError
+from headrace.media.rows import (
+    Crop,
+    Decoder,
+    Row,
+    Size,
+    extract_file,
+    require_library,
+    validate_geometry,
+)
+from headrace.media.validation.damage import DamageLog
+from headrace.media.video.selection import FrameSelection
+from headrace.storage.reader import is_object_file
+
+if TYPE_CHECKING:
+    from headrace.media.video.plan import DecodingPlan
+    from headrace.media.video.sampling import VideoSampler
+
+
+@dataclass(frozen=True)
+class VideoPart:
+    """The "data" of a row that stands for some of the frames of a long recording."""
+
+    file: BinaryIO
+    plan: "DecodingPlan"
+
+
+@dataclass(eq=False)
+class VideoDecoder(Decoder):
+    """A `flat_map` stage that replaces "data" with "frame", "frame_index" and "timestamp_s".
+
+    "frame" is an upright RGB uint8 array. "frame_index" counts all frames of the video, including
+    those that are not selected. No frame is repeated. A damaged file raises `MediaError`.
+
+    Attributes:
+        fps: Keep only the first frame in each interval of 1/fps seconds.
+        size: The (height, width) of the output, or None for each frame's display size.
+        frame_count: Keep this many frames, evenly spaced over the video or the segment.
+        keyframes_only: Select among the keyframes only.
+        start_column, end_column: The columns that bound a segment, in seconds. The frames with
+            start <= timestamp_s < end are kept. A null is no bound.
+        crop: "center" cuts the frame to the aspect ratio of `size` before scaling it.
+        tolerate_damage: Keep what can be decoded of a damaged file, and add "is_damaged".
+    """
+
+    fps: float | None = None
+    size: Size | None = None
+    _: KW_ONLY
+    frame_count: int | None = None
+    keyframes_only: bool = False
+    start_column: str | None = None
+    end_column: str | None = None
+    crop: Crop | None = None
+    tolerate_damage: bool = False
+
+    def __post_init__(self) -> None:
+        require_library("av")
+        fps: object = self.fps
+        if fps is not None and not (isinstance(fps, Real) and 0 < float(fps) < math.inf):
+            raise ConfigurationError(f"fps must be a positive number or None, not {fps!r}")
+        count: object = self.frame_count
+        if count is not None and not (isinstance(count, Integral) and int(count) > 0):
+            raise ConfigurationError(f"frame_count must be a positive integer, not {count!r}")
+        if fps is not None and count is not None:
+            raise ConfigurationError(f"pass either fps={fps!r} or frame_count={count!r}, not both")
+        for name, column in (("start_column", self.start_column), ("end_column", self.end_column)):
+            if not isinstance(column, str | None):
+                raise ConfigurationError(f"{name} must be the name of a column, not {column!r}")
+        self.size = validate_geometry(self.size, self.crop)
+
+    def __call__(self, row: Row) -> Iterator[Row]:
+        plan = None
+        if isinstance(part := row.get("data"), VideoPart):
+            row, plan = {**row, "data": part.file}, part.plan
+        sampler, columns = self._build_sampler(row)
+        return sampler.damage.mark_rows(
+            {**columns, "frame": pixels, "frame_index": frame_index, "timestamp_s": timestamp_s}
+            for frame_index, timestamp_s, _, pixels in sampler.decode_frames(plan)
+        )
+
+    def split_row(self, row: Row) -> list[Row] | None:
+        """Return small rows that together give the output of `row`, if it is a long recording."""
+        # A part could not know whether an earlier one is damaged.
+        if self.tolerate_damage or not is_object_file(row.get("data")):
+            return None
+        plans = self._build_sampler(row)[0].split_video()
+        return [{**row, "data": VideoPart(row["data"], plan)} for plan in plans] or None
+
+    def _build_sampler(self, row: Row) -> tuple["VideoSampler", Row]:
+        from headrace.media.video.sampling import VideoSampler
+
+        file, columns = extract_file(row)
+        selection, damage = self._build_selection(row), DamageLog(self.tolerate_damage)
+        return VideoSampler(file, selection, self.size, self.crop, damage), columns
+
+    def _build_selection(self, row: Row) -> FrameSelection:
+        start_s = _get_bound(row, self.start_column, default_s=-math.inf)
+        end_s = _get_bound(row, self.end_column, default_s=math.inf)
+        if end_s < start_s:
+            raise MediaError(
+                f"the segment ends before it starts: {self.start_column}={start_s}, "
+                f"{self.end_column}={end_s}"
+            )
+        return FrameSelection(self.fps, self.frame_count, self.keyframes_only, start_s, end_s)
+
+
+def _get_bound(row: Row, column: str | None, default_s: float) -> float:
+    if column is None:
+        return default_s
+    if column not in row:
+        raise ConfigurationError(
+            f"decode_video reads a segment bound from the column {column!r}, but the row has "
+            f"only {list(row)}"
+        )
+    value = row[column]
+    try:
+        bound_s = math.nan if value is None or value == "" else float(value)
+    except (TypeError, ValueError):
+        raise MediaError(f"{column} must be a number of seconds or null, not {value!r}") from None
+    return default_s if math.isnan(bound_s) else bound_s

@@ -1,0 +1,1 @@
+"""The types of all messages between processes."""

@@ -1,0 +1,356 @@
+"""Messages between a worker and the coordinator.
+
+A run is one job on one manifest and table. It survives coordinator restarts, and positions have
+a meaning only within it. Leases belong to the connection: after reconnecting, a worker sends
+`Register`, then its unanswered `ReportBundle` and `RequestLease` messages again.
+"""
+
+from typing import Literal, get_args
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from headrace.protocol.messages.failure import FailedInput, Failure
+from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages.outcome import Bundle, OutputFiles
+from headrace.protocol.messages.reports import PlanGains, StageReport
+from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
+from headrace.protocol.messages.status import LogRecord
+
+HEARTBEAT_INTERVAL_S = 0.5
+MIN_BUNDLE_AGE_S = 1.0
+# Both ends of a connection notice its loss within this time, through the keepalive timeout.
+DISCONNECTION_TIMEOUT_S = 10.0
+# A worker that is disconnected or paused keeps its shares of `max_concurrency` for this long.
+SHARE_GRACE_S = 8.0
+# A manifest row takes up to three times its size while it arrives. One above the first share of the
+# budget is sent only on request, and one above the second does not fit.
+MAX_UNREQUESTED_ROW_SHARE, MAX_ROW_SHARE = 1 / 256, 1 / 8
+
+# Every role but "ordinary" overtakes queued inputs.
+# isolated: the attempt shares no batch.
+# probe:    it is isolated, and starts again if it fails in an executor that may be broken.
+# control:  it starts again like a probe. Its input is committed, so its output is discarded.
+# replay:   a control whose rows are written to a file, which is compared and never committed.
+# fresh_replay: a replay that must not run in an executor that has had a task.
+ControlRole = Literal["control", "replay", "fresh_replay"]
+AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", ControlRole]
+CONTROL_ROLES = frozenset(get_args(ControlRole))
+# A control that is "empty" had no output rows, so it may not have reached the later stages.
+ControlResult = Literal["done", "empty", "lost"] | Failure | OutputFiles
+
+
+class Peer(Struct, frozen=True, array_like=True):
+    """The identity and listening address of a worker."""
+
+    worker_id: str
+    address: str
+
+
+class AttemptOptions(Struct, frozen=True, array_like=True):
+    """What the failure policy requires of an attempt, on every worker that gets its rows."""
+
+    # How long a failed call is repeated in place, whatever tokens its executor has.
+    retry_timeout_s: float = 0.0
+    # By stage index: the only worker that may run the stage for this attempt.
+    hosts: dict[int, Peer] = {}
+    # The index of a stage in which the input has timed out. Another timeout would prove nothing in
+    # an executor whose last call has failed, so such an executor is replaced first.
+    timeout_stage_index: int | None = None
+    # For a control: the index of the stage under check, after which its rows are dropped.
+    last_stage_index: int | None = None
+    # Ascending row indexes. An async executor never overlaps calls from both sides of one.
+    row_barriers: tuple[int, ...] = ()
+
+
+class Register(Struct, tag=True):
+    """The first message of a connection. `positions` are the inputs held for `run_id`."""
+
+    spec: WorkerSpec
+    run_id: str | None
+    positions: BitMap
+
+
+class ReportIdle(Struct, tag=True):
+    """The memory of a worker that has no run, and therefore sends no heartbeats."""
+
+    used_bytes: int
+
+
+class RunMessage(Struct, tag=True):
+    """A message that the receiver ignores unless `run_id` is its current run."""
+
+    run_id: str
+
+
+class Heartbeat(RunMessage):
+    """A worker's state, sent every `AssignPeers.heartbeat_interval_s` during a run."""
+
+    used_bytes: int
+    peak_bytes: int
+    unstarted_count: int
+    # The worker has no unstarted inputs, and its executors were mostly idle in this interval.
+    is_idle: bool
+    # The writer has been waiting for the store for a long time.
+    is_writer_stalled: bool
+    stages: list[StageReport]
+    # Workers to which a link failed since the previous heartbeat.
+    unreachable_worker_ids: list[str]
+    logs: list[LogRecord]
+    # All inputs of the worker await only their upload, which is making progress.
+    is_flushing: bool = False
+    # Inputs whose current step seems to hang.
+    stalled_positions: tuple[int, ...] = ()
+    gains: PlanGains | None = None
+    # Inputs that will not start before the next heartbeat, and so cannot have killed the worker.
+    waiting_positions: BitMap | None = None
+    # Workers to which a link is open but silent. The answer for lost ones is `CloseLinks`.
+    silent_worker_ids: list[str] = []
+    # How long the writer has awaited an upload, if that is far longer than usual.
+    overdue_upload_s: float = 0.0
+    # Those of `unreachable_worker_ids` for which it had rows that no other worker may take.
+    blocking_worker_ids: list[str] = []
+
+
+class RequestLease(RunMessage):
+    """Ask for up to `count` inputs. It stands until the next request or grant."""
+
+    count: int
+    unstarted_count: int
+
+
+class RequestRow(RunMessage):
+    """Ask for a row that a `GrantLease` has omitted. The answer is one with only that input."""
+
+    position: int
+
+
+class ReturnInputs(RunMessage):
+    """Give up inputs: the answer to `RevokeInputs`, a part of draining, or after a lost link."""
+
+    positions: BitMap
+    # The worker that had rows of these inputs when a link to it was lost.
+    lost_worker_id: str | None = None
+
+
+class ReportRestarts(RunMessage):
+    """Count started inputs of this worker that lost their rows, and must run again.
+
+    Inputs in a `ReturnInputs` that names a lost worker are not included.
+    """
+
+    input_count: int
+
+
+class ReportFailures(RunMessage):
+    """Give up inputs whose attempts failed."""
+
+    inputs: list[FailedInput]
+
+
+class ReportControls(RunMessage):
+    """Answer `StartControls` with the result of each control, by position."""
+
+    group_id: int
+    results: dict[int, ControlResult]
+
+
+class ReportBundle(RunMessage):
+    """Ask for `bundle` to be committed. Reporting it twice is harmless."""
+
+    bundle: Bundle
+
+
+class ReportRewrite(RunMessage):
+    """Answer `GrantRewrite`. `outcome` is None if the writer has exited meanwhile."""
+
+    task_id: str
+    outcome: RewriteOutcome | None
+
+
+class ReportFault(RunMessage):
+    """This worker cannot take part in the run, for a reason that is no input's fault."""
+
+    message: str
+
+
+class AnnounceDrain(RunMessage):
+    """This worker is leaving: it needs no more leases and is no longer a peer or a writer."""
+
+
+class RequestExit(RunMessage):
+    """Sent after a drain for SIGTERM. The worker runs rewrite tasks until `AllowExit`."""
+
+
+class AllowExit(RunMessage):
+    """The held bundles are committed, or another worker remains for their rewrite tasks."""
+
+
+class ReportDrained(RunMessage):
+    """The last message of a worker that exits after SIGTERM."""
+
+
+class StartRun(RunMessage):
+    """Replace any other run with this one. A worker that already has it carries on.
+
+    While the manifest and table are being opened, a provisional run lets executors start. It has
+    epoch 0, `run_id == job_id` and no inputs. The job's actual run takes over its executors.
+
+    `module_archive` is empty if the worker was sent the job's provisional run since it registered.
+    """
+
+    stages: list[StageSpec]
+    module_archive: bytes
+    table_uri: str
+    epoch: int
+    schema: str | None
+    elapsed_s: float
+    job_id: str
+
+    @property
+    def is_provisional(self) -> bool:
+        return self.epoch == 0
+
+    def confirms_run(self, run: "StartRun") -> bool:
+        return run.is_provisional and run.job_id == self.job_id
+
+
+class StopRun(RunMessage):
+    """Discard all work of the run."""
+
+
+class GrantLease(RunMessage):
+    """Lease `inputs` to the worker. It may arrive without a request, as retries do.
+
+    A large row is empty unless it answers a `RequestRow`, and its size is in `size_bytes`.
+    """
+
+    inputs: list[InputRecord]
+
+
+class StartControls(RunMessage):
+    """Run the committed inputs at `positions` as controls. A `GrantLease` of them follows."""
+
+    group_id: int
+    positions: BitMap
+    role: ControlRole = "control"
+    options: AttemptOptions | None = None
+
+
+class GrantRewrite(RunMessage):
+    """Lease `task` to a worker that runs the write stage."""
+
+    task_id: str
+    task: RewriteTask
+
+
+class ExpediteInputs(RunMessage):
+    """Start `positions` before all other inputs. A `GrantLease` of them follows."""
+
+    positions: BitMap
+    role: AttemptRole = "urgent"
+    options: AttemptOptions | None = None
+
+
+class LeaveRun(RunMessage):
+    """Drain within `grace_s`, then register again without a run."""
+
+    grace_s: float
+
+
+class RevokeInputs(RunMessage):
+    """Ask for up to `count` unstarted inputs back."""
+
+    count: int
+
+
+class CancelInputs(RunMessage):
+    """Stop work on inputs that have an outcome or belong to another worker."""
+
+    positions: BitMap
+
+
+class AssignPeers(RunMessage):
+    """Name the workers that may be offered this worker's rows, and the writer of its inputs.
+
+    `writer` is the worker itself if it runs the write stage, and None while no worker does.
+    A change of `writer` restarts the attempts that were bound to the previous one.
+    """
+
+    peers: list[Peer]
+    writer: Peer | None
+    # Workers are running out of inputs, so writers close their files early.
+    is_ending: bool
+    # A large cluster lengthens each worker's intervals between heartbeats and between files, which
+    # bounds the request rates of the coordinator and the store. See journal/scaling.md.
+    heartbeat_interval_s: float = HEARTBEAT_INTERVAL_S
+    min_bundle_age_s: float = MIN_BUNDLE_AGE_S
+    # By stage index: the worker that runs an ordered stage which this worker lacks. No attempt
+    # starts while one is None.
+    hosts: dict[int, Peer | None] = {}
+    # By stage index: this worker's share of `max_concurrency`, or 0 if the stage is disabled.
+    call_limits: dict[int, int] = {}
+    # The table's schema, once a bundle of this run has been accepted.
+    schema: str | None = None
+    # The previous writer, if it is draining. It still writes the attempts that are bound to it.
+    draining_writer_id: str | None = None
+    # By stage name: the error types that valid inputs have had, or that may be an outage.
+    transient_errors: dict[str, list[str]] = {}
+    # The stages whose limit is 0 because the rows that they produce here cannot reach a writer.
+    disabled_indexes: frozenset[int] = frozenset()
+
+
+class CloseLinks(RunMessage):
+    """Stop waiting on the silent links to workers that the coordinator has lost too."""
+
+    worker_ids: list[str]
+
+
+class ResolveBundle(RunMessage):
+    """Answer `ReportBundle`.
+
+    The bundle is committed if `conflicts` is empty. Otherwise the inputs at `conflicts` have an
+    outcome already, and the writer reports a new bundle with the others, if there are any.
+
+    With `is_held`, the bundle is accepted, but its commit awaits other inputs and gets a second
+    answer. Until then the writer reports it again on each new connection.
+    """
+
+    bundle_id: str
+    conflicts: BitMap
+    is_held: bool = False
+
+
+WorkerMessage = (
+    Register
+    | ReportIdle
+    | Heartbeat
+    | RequestLease
+    | RequestRow
+    | ReturnInputs
+    | ReportRestarts
+    | ReportFailures
+    | ReportBundle
+    | ReportControls
+    | ReportRewrite
+    | ReportFault
+    | AnnounceDrain
+    | RequestExit
+    | ReportDrained
+)
+# The messages that a run applies to its state.
+RunUpdate = (
+    StartRun
+    | LeaveRun
+    | AllowExit
+    | StartControls
+    | ExpediteInputs
+    | GrantLease
+    | GrantRewrite
+    | RevokeInputs
+    | CancelInputs
+    | AssignPeers
+    | CloseLinks
+    | ResolveBundle
+)
+CoordinatorMessage = RunUpdate | StopRun

@@ -1,0 +1,251 @@
+"""Messages between a supervisor and its executors. Rows travel through the arena."""
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
+from headrace.protocol.messages.segment import Segment
+from headrace.protocol.messages.status import LogRecord
+
+# A task above this share of the budget is not stacked while another is in memory.
+MAX_OVERLAP_SHARE = 1 / 20
+
+
+class _Message(Struct, tag=True, array_like=True):
+    pass
+
+
+class Configure(_Message):
+    """The first message: the fused `stages` to run, and what the built-in stages need.
+
+    A writer that started in a provisional run gets a second one, before its first task.
+    """
+
+    stages: list[StageSpec]
+    status_offset: int
+    module_directory: str
+    scratch_directory: str
+    scratch_limit_bytes: int
+    budget_bytes: int
+    job_id: str
+    table_uri: str
+    epoch: int
+    schema: str | None
+    # Run at a low CPU priority.
+    is_background: bool
+
+
+class RunTask(_Message):
+    """Process `segments`, with at most `batch_rows` rows in one call.
+
+    An executor with an ordered stage must get all segments of an attempt, even those without
+    rows, in path order. A segment of another attempt abandons the unfinished one.
+    """
+
+    task_id: int
+    segments: list[Segment]
+    batch_rows: int
+    # The threads that each numerical library may use from this task on. 0 changes nothing.
+    thread_count: int = 0
+    # For fetch: a larger object is left for the next stage to read. 0 means the default.
+    max_object_bytes: int = 0
+    # Whether an input of the task has failed or been lost before, or is a control.
+    is_retry: bool = False
+    # Whether one of the executor's stages is in `AssignPeers.transient_errors`.
+    has_transient_errors: bool = False
+    # By attempt id: each `AttemptOptions.retry_timeout_s` that is not 0.
+    retry_timeouts_s: dict[int, float] | None = None
+    # The attempts among `segments` that are controls or replays.
+    control_ids: tuple[int, ...] = ()
+    # Unless 0, it replaces `GrantBlock.stage_count` for all rows of the task.
+    stage_count: int = 0
+    # By attempt id: each `AttemptOptions.row_barriers` that is not empty.
+    row_barriers: dict[int, tuple[int, ...]] | None = None
+
+
+class GrantBlock(_Message):
+    """Credit for output: arena bytes to fill, in segments of at most `segment_rows` rows."""
+
+    offset: int
+    size_bytes: int
+    segment_rows: int
+    # Unless 0, emit the output of this many fused stages, and leave the rest to other executors.
+    stage_count: int = 0
+
+
+class DiscardAttempts(_Message):
+    attempt_ids: list[int]
+
+
+class SetConcurrency(_Message):
+    """Limit the calls that an async stage has in flight."""
+
+    call_count: int
+
+
+class TrimHeap(_Message):
+    """Return the memory that the allocator keeps for the next rows."""
+
+
+class AdoptSchema(_Message):
+    """The table's schema, which the writer's later files follow."""
+
+    schema: str
+
+
+class CloseBundle(_Message):
+    pass
+
+
+class RewriteBundle(_Message):
+    bundle: Bundle
+    conflicts: BitMap
+
+
+class RunRewrite(_Message):
+    task_id: str
+    task: RewriteTask
+
+
+class Ready(_Message):
+    """The stages are constructed."""
+
+    heap_bytes: int
+
+
+class RequestBlock(_Message):
+    """Ask for a `GrantBlock`. An executor has at most one block or request at a time."""
+
+    min_bytes: int
+
+
+class EmitBlock(_Message):
+    """Hand over `segments`, and the unused rest of the executor's block if `returns_block`."""
+
+    segments: list[Segment]
+    returns_block: bool
+    # How many fused stages the rows have passed. 0 means all.
+    stage_count: int = 0
+    # If set, the rows are no output, but unstarted work for the fused stage at this offset.
+    requeue_offset: int | None = None
+
+
+class TrimTask(_Message):
+    """Hand back all but the first `segment_count` segments of a task. They were not started."""
+
+    task_id: int
+    segment_count: int
+
+
+class TaskDone(_Message):
+    task_id: int
+    busy_s: float = 0.0
+    # The executor's own measurement, taken while it holds at most one small batch.
+    heap_bytes: int = 0
+    # How many successful calls of a map_batches or async stage `busy_s` covers.
+    call_count: int = 1
+    # The rows of those calls. None if they are all rows of the task.
+    row_count: int | None = None
+    # The CPU time of the process and its children since the previous `TaskDone` or `Ready`.
+    cpu_s: float = 0.0
+    # How many of an async stage's successful calls had failed before.
+    repeated_count: int = 0
+    # The `Failure.success_age_s` of each of the executor's stages, for the case of a crash.
+    success_ages_s: tuple[float | None, ...] = ()
+
+
+class ConcurrencyReached(_Message):
+    """The answer to `SetConcurrency`: at most `call_count` calls are in flight from now on."""
+
+    call_count: int
+
+
+class BatchFailed(_Message):
+    """A call with `row_count` rows failed, and was bisected. It had taken `duration_s`."""
+
+    row_count: int
+    duration_s: float
+    # Whether all its rows succeeded in the smaller calls.
+    is_too_large: bool
+
+
+class AttemptsFailed(_Message):
+    # By attempt id, in the order in which they failed.
+    failures: dict[int, Failure]
+
+
+class AttemptDropped(_Message):
+    """The writer has discarded an attempt to make room for another. It must start again."""
+
+    attempt_id: int
+
+
+class ExecutorFault(_Message):
+    """The executor cannot go on, for a reason that is no input's fault."""
+
+    message: str
+    may_be_outage: bool = False
+    # The supervisor sets this for a process that ended without a message.
+    is_crash: bool = False
+
+
+class ReplaceExecutor(_Message):
+    """The executor's next segment needs a new process. The supervisor ends this one."""
+
+    # The stage whose constructor seems to work only once per process, if that is the reason.
+    stage_name: str = ""
+
+
+class EmitLog(_Message):
+    record: LogRecord
+
+
+class BundleWritten(_Message):
+    bundle: Bundle
+    attempt_ids: list[int]
+
+
+class BundleReplaced(_Message):
+    """The answer to `RewriteBundle`. `bundle` is None if the old files were unreadable."""
+
+    previous_bundle_id: str
+    bundle: Bundle | None
+
+
+class RewriteDone(_Message):
+    task_id: str
+    outcome: RewriteOutcome
+
+
+SupervisorMessage = (
+    Configure
+    | RunTask
+    | GrantBlock
+    | DiscardAttempts
+    | SetConcurrency
+    | TrimHeap
+    | AdoptSchema
+    | CloseBundle
+    | RewriteBundle
+    | RunRewrite
+)
+ExecutorMessage = (
+    Ready
+    | RequestBlock
+    | EmitBlock
+    | TrimTask
+    | TaskDone
+    | ConcurrencyReached
+    | BatchFailed
+    | AttemptsFailed
+    | AttemptDropped
+    | ExecutorFault
+    | ReplaceExecutor
+    | EmitLog
+    | BundleWritten
+    | BundleReplaced
+    | RewriteDone
+)

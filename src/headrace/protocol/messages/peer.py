@@ -1,0 +1,111 @@
+"""Messages between two workers. Either end of a link may send rows to the other."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from headrace.protocol.messages.control import AttemptOptions, AttemptRole, Peer
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.outcome import OutputFiles
+from headrace.protocol.messages.segment import Segment
+
+_Count = Annotated[int, Meta(ge=0)]
+
+# How an attempt ends: nothing is left to do, its owner starts it again, or it failed. A control
+# that produced no row ends as "empty", since it says nothing about the later stages. A draining
+# worker has "released" an attempt that goes on without it. A replay ends with its files.
+AttemptResult = Literal["done", "empty", "retry", "released"] | Failure | OutputFiles
+# The result of the attempts of a lost link. Its `worker_id` is set to the worker at the other end.
+LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
+
+
+class _Message(Struct, tag=True, array_like=True):
+    pass
+
+
+class Hello(_Message):
+    """The first message in each direction. `stage_indexes` are the stages that `peer` runs."""
+
+    run_id: str
+    peer: Peer
+    stage_indexes: frozenset[int]
+
+
+class RequestCredit(_Message):
+    """Offer rows for a stage. The request stands until the receiver is short of rows."""
+
+    stage_index: int
+    row_count: _Count
+    size_bytes: _Count
+    # Whether the sender makes these rows on cores that its own models do not need.
+    has_spare_cores: bool = False
+    # Whether the rows can go to no other worker.
+    is_required: bool = False
+
+
+class GrantCredit(_Message):
+    """Arena bytes are reserved for `request`. The receiver's calls take `batch_rows` rows."""
+
+    request: RequestCredit
+    credit_id: int
+    batch_rows: Annotated[int, Meta(ge=1)]
+
+
+class RefuseCredit(_Message):
+    """`request` does not fit in the receiver's budget even while the receiver is idle."""
+
+    request: RequestCredit
+    failure: Failure
+
+
+class ReturnCredit(_Message):
+    """The rows that were offered have been consumed elsewhere."""
+
+    credit_id: int
+
+
+class Transfer(_Message):
+    """Spend a credit. The payload is the bytes of `segments`, concatenated."""
+
+    credit_id: int
+    segments: list[Segment]
+    # The writer of each attempt in `segments`.
+    writers: dict[int, Peer]
+    # The `Attempt.hosts` of each, if the pipeline has a stage that reorders rows.
+    hosts: dict[int, dict[int, Peer]] = {}
+    # The roles other than "ordinary".
+    roles: dict[int, AttemptRole] = {}
+    options: dict[int, AttemptOptions] = {}
+
+
+class Pause(Struct, array_like=True):
+    version: int
+    # Segments after this one must wait. None resumes the attempt.
+    path: tuple[int, ...] | None
+
+
+class PauseAttempts(_Message):
+    """Pause attempts before a stage, or resume them: see `headrace.worker.exchange.pauses`."""
+
+    stage_index: int
+    # By attempt id.
+    pauses: dict[int, Pause]
+
+
+class SettleAttempts(_Message):
+    """End attempts. Each worker forwards this on every link that carried their rows."""
+
+    attempt_ids: list[int]
+    result: AttemptResult
+
+
+PeerMessage = (
+    Hello
+    | RequestCredit
+    | GrantCredit
+    | RefuseCredit
+    | ReturnCredit
+    | Transfer
+    | PauseAttempts
+    | SettleAttempts
+)

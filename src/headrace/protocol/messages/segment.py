@@ -1,0 +1,61 @@
+"""The unit of data that flows between stages."""
+
+from msgspec import Struct
+
+from headrace.protocol.messages.job import StageSpec
+
+# The `block` of a segment without rows.
+NO_BLOCK = -1
+
+
+class Segment(Struct, array_like=True, gc=False):
+    """Consecutive rows of one attempt at one input, stored in the arena.
+
+    Queues hold segments, and a batch is any list of them: supervisors form batches, split them
+    among peers and drop a failed input's rows without reading or moving a byte.
+    """
+
+    attempt_id: int
+    position: int
+    input_id: str
+    # Where the rows belong in the input's output: see `headrace.batch.sequence`.
+    path: tuple[int, ...]
+    row_count: int
+    offset: int
+    size_bytes: int
+    # The offset of the reference-counted arena block that contains the segment.
+    block: int = NO_BLOCK
+    # It came from a peer for its current stage, and is not offered to another yet.
+    is_forwarded: bool = False
+    # Each row is one record and all have one size, so the offset of any row is known.
+    is_divisible: bool = False
+    # The index of its first row in the input's output, if one executor has produced all of that.
+    # The only output row of a segment with one row keeps that row's index.
+    first_row_index: int | None = None
+
+    def get_row_index(self, row_offset: int) -> int | None:
+        return None if self.first_row_index is None else self.first_row_index + row_offset
+
+
+def measure_segments(segments: list[Segment]) -> tuple[int, int]:
+    """Return the rows and bytes in `segments`."""
+    row_count = size_bytes = 0
+    for segment in segments:
+        row_count += segment.row_count
+        size_bytes += segment.size_bytes
+    return row_count, size_bytes
+
+
+def find_reordered_indexes(stages: list[StageSpec]) -> list[int]:
+    """Return the stages that get all segments of an attempt in one executor, in path order.
+
+    These are the ordered stages after the first flat_map, and the flat_map stages before them.
+    The latter then emit in order, so pausing them bounds what waits for an ordered stage.
+    """
+    first_index = next((i for i, s in enumerate(stages) if s.kind == "flat_map"), len(stages))
+    last_index = max((i for i, stage in enumerate(stages) if stage.is_ordered), default=0)
+    return [
+        index
+        for index in range(first_index + 1, last_index + 1)
+        if stages[index].kind == "flat_map" and not stages[index].is_async
+    ]

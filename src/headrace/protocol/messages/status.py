@@ -1,0 +1,228 @@
+"""Measurements that workers report, and the views of them that the coordinator serves."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.outcome import ErrorEntry
+from headrace.protocol.messages.reports import StageCounters
+
+EventKind = Literal[
+    "job_submitted",
+    "job_started",
+    "job_ended",
+    "coordinator_changed",
+    "worker_joined",
+    "worker_moved",
+    "worker_drained",
+    "worker_lost",
+    "worker_excluded",
+    "input_suspected",
+    "inputs_copied",
+    "table_changed",
+    "replay",
+    "store_outage",
+    "partition",
+    "circuit_open",
+    "stage_unresponsive",
+]
+# These have a duration.
+INCIDENT_KINDS: tuple[EventKind, ...] = (
+    "store_outage",
+    "partition",
+    "circuit_open",
+    "stage_unresponsive",
+)
+# These occur in a job without any fault.
+ROUTINE_EVENT_KINDS = (
+    "job_submitted",
+    "job_started",
+    "job_ended",
+    "worker_joined",
+    "worker_moved",
+    "inputs_copied",
+)
+
+
+class HistoryEvent(Struct, kw_only=True, omit_defaults=True):
+    """An entry of a job's event history. Times are Unix times of the coordinator."""
+
+    time_s: float
+    kind: EventKind
+    text: str
+    worker_id: str = ""
+    stage: str = ""
+    # Started inputs that must run again because of this event, or None if that is unknown.
+    repeated_count: int | None = 0
+    # For an incident, its duration so far, and whether it continues.
+    duration_s: float | None = None
+    is_ongoing: bool = False
+
+
+WorkerLifecycle = Literal["active", "moved", "drained", "lost", "excluded", "finished"]
+
+
+class WorkerRecord(Struct, kw_only=True):
+    """One worker's part in a job."""
+
+    worker_id: str
+    state: WorkerLifecycle
+    memory_bytes: int
+    peak_bytes: int = 0
+
+
+class InputLosses(Struct, frozen=True):
+    """The inputs without an outcome that were lost with workers, as serialized bitmaps."""
+
+    # The positions are valid only in this run.
+    run_id: str
+    # Item `i` holds the inputs that were lost more than `i` times.
+    levels: list[bytes]
+    # The inputs with a confirmed loss in isolation.
+    confirmed: bytes
+    # By worker id: the inputs that have one loss fewer if that worker returns.
+    revocable: dict[str, bytes]
+
+
+class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
+    """The newest events of each kind, oldest first, and the workers that have served the job."""
+
+    events: list[HistoryEvent] = []
+    workers: list[WorkerRecord] = []
+    # These also count the events that were dropped.
+    event_counts: dict[EventKind, int] = {}
+    repeated_count: int = 0
+    # An event has repeated an unknown number of inputs, so `repeated_count` is a lower bound.
+    has_uncounted_repeats: bool = False
+    input_losses: InputLosses | None = None
+
+
+class LogRecord(Struct, frozen=True, kw_only=True):
+    """Text that a stage printed, the traceback of a failed attempt, or a notice of the engine."""
+
+    worker_id: str = ""
+    stage: str = ""
+    input_id: str = ""
+    text: str
+    # The Unix time at which the coordinator received the record.
+    time_s: float = 0.0
+    # Set if the record reports an event of the job's history.
+    event_kind: EventKind | None = None
+
+
+class StageStatus(Struct, frozen=True, kw_only=True):
+    """One stage on all workers. Shares cover the last seconds, or all of a job that has ended."""
+
+    name: str
+    resources: dict[str, int | float]
+    executor_count: int
+    busy_share: float
+    starved_share: float
+    blocked_share: float
+    memory_limited_share: float = 0.0
+    queued_bytes: int
+    expansion: float
+    mean_batch_rows: float
+    counters: StageCounters
+
+
+class OpenCircuit(Struct, frozen=True, kw_only=True):
+    """A stage that is down: it fails even for inputs that it has processed, or has never worked."""
+
+    stage: str
+    # The inputs that have failed in the stage and have no outcome yet.
+    held_input_count: int
+    duration_s: float
+    # The type and message of its latest error.
+    error: str
+
+
+class WorkerStatus(Struct, frozen=True, kw_only=True):
+    """A connected worker. Memory is what its ledger charges, an upper bound on resident bytes."""
+
+    spec: WorkerSpec
+    used_bytes: int
+    peak_bytes: int
+    leased_count: int
+    fault: str | None = None
+    job_id: str | None = None
+    is_draining: bool = False
+
+
+JobState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled"]
+
+
+class JobStatus(Struct, frozen=True, kw_only=True):
+    """The progress of a job, or its result once `has_ended`."""
+
+    job_id: str
+    state: JobState
+    table_uri: str
+    priority: int = 0
+    worker_count: int = 0
+    # The cause of a failure, what the job is waiting for, or the result of a maintenance job.
+    message: str = ""
+    # The job is "running", but makes no progress until the cause in `message` ends.
+    is_waiting: bool = False
+    # For a deletion, the first of the ids that had no outcome.
+    unknown_input_ids: list[str] = []
+    # Rows in the manifest. The next five counts add up to it, unless the job has a limit.
+    input_count: int = 0
+    committed_count: int = 0
+    error_count: int = 0
+    # Inputs that had an outcome before this job was submitted, and those with an error entry.
+    skipped_count: int = 0
+    skipped_error_count: int = 0
+    # Inputs that are processed again because they or the pipeline changed. They are not skipped.
+    changed_count: int = 0
+    # Manifest rows that repeat an earlier row.
+    duplicate_count: int = 0
+    remaining_count: int = 0
+    # Those of the remaining inputs whose new outcome awaits the rest of their file.
+    held_count: int = 0
+    # The tasks that rewrite files of the table, as far as they are known.
+    pending_rewrite_count: int = 0
+    finished_rewrite_count: int = 0
+    row_count: int = 0
+    elapsed_s: float = 0.0
+    inputs_per_s: float = 0.0
+    eta_s: float | None = None
+    # The highest ratio of memory to budget on any worker.
+    peak_memory_share: float = 0.0
+    stages: list[StageStatus] = []
+    recent_errors: list[ErrorEntry] = []
+    # One sentence that names the slowest stage and what to add.
+    bottleneck: str = ""
+    ongoing_incidents: list[EventKind] = []
+    open_circuits: list[OpenCircuit] = []
+    # The totals of the job's `JobHistory`.
+    event_counts: dict[EventKind, int] = {}
+    repeated_count: int = 0
+    has_uncounted_repeats: bool = False
+
+    @property
+    def has_ended(self) -> bool:
+        return self.state in ("succeeded", "failed", "cancelled")
+
+    @property
+    def displayed_state(self) -> str:
+        return "waiting" if self.is_waiting else self.state
+
+
+class DashboardLink(Struct, frozen=True):
+    """The dashboard of another coordinator with the same `--state`."""
+
+    address: str
+    is_active: bool
+
+
+class ClusterStatus(Struct, frozen=True, tag=True):
+    """All connected workers, and the jobs in submission order."""
+
+    workers: list[WorkerStatus]
+    jobs: list[JobStatus]
+    # Only the dashboard of a standby reports this. It has no workers and no jobs.
+    is_standby: bool = False
+    # Only a dashboard reports these.
+    other_dashboards: list[DashboardLink] = []

@@ -1,0 +1,1 @@
+"""Authenticated connections, and the frames that they carry."""

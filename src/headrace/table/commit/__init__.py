@@ -1,0 +1,1 @@
+"""The commit protocol: records, ownership, job order and the error table."""

@@ -1,0 +1,142 @@
+"""The identity of the pipeline that writes a table, and the effect of a change to it."""
+
+from typing import Self
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from headrace.errors import TableError
+from headrace.protocol.messages.job import JobSpec, OnChange
+
+_MAX_REPORTED_DIFFERENCE_COUNT = 10
+# Such a part only names a function whose code another part includes. Earlier releases stored none.
+_NAMING_PREFIX = "code of "
+# Such a part adds to the one that the rest of its name gives. Earlier releases stored none.
+_DETAIL_PREFIXES = ("names in ", "order of ", "structure of ")
+# The code decides which variables and functions are read, and releases list different ones.
+_OPTIONAL_PREFIXES = ("value ", _NAMING_PREFIX, *_DETAIL_PREFIXES)
+_ORDER_REMEDY = (
+    " If the order of a dict varies between runs, as after group_by, build it with "
+    'dict(sorted(...)) and pass "keep" once.'
+)
+
+
+class PipelineFingerprint(Struct, frozen=True):
+    """The stage names, the user's `version=`, and each stage's `StageSpec.fingerprint`."""
+
+    stages: list[str]
+    version: str
+    # Format version 1 stored no digests. They then match those of any pipeline.
+    digests: list[dict[str, str]] | None = None
+    # Earlier revisions whose outcomes `on_change="keep"` has made current for this pipeline.
+    kept_revisions: list[int] = []
+
+    @classmethod
+    def from_job(cls, spec: JobSpec) -> Self:
+        names = [stage.name for stage in spec.stages]
+        digests = [stage.fingerprint for stage in spec.stages]
+        return cls(names, spec.version, digests)
+
+
+def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list[str]:
+    """Describe each difference that can change an outcome."""
+    differences = []
+    if old.version != new.version:
+        differences.append(f"version was {old.version!r} and is {new.version!r}")
+    if old.stages != new.stages:
+        differences.append(f"the stages were {old.stages} and are {new.stages}")
+    # The digests of a job that was submitted under format version 1 are empty.
+    elif old.digests and new.digests and any(old.digests) and any(new.digests):
+        for name, old_parts, new_parts in zip(new.stages, old.digests, new.digests, strict=True):
+            differences += [
+                f"stage {name!r} differs in {part}"
+                for part in list_changed_parts(old_parts, new_parts)
+            ]
+    return differences
+
+
+def build_refusal(differences: list[str]) -> TableError:
+    has_order = any(" differs in order of " in difference for difference in differences)
+    return TableError(
+        "the table holds the output of another pipeline: "
+        f"{'; '.join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])}. Pass "
+        'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
+        "change does not affect it or if an UPDATE has changed the stored values, or use another "
+        "table URI. List columns that may differ between runs in write_delta(volatile_columns=...)."
+        f"{_ORDER_REMEDY if has_order else ''}"
+    )
+
+
+def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
+    """Return the parts of a stage that differ. A part may list alternatives, between spaces."""
+    parts = [
+        part
+        for part in sorted(old | new)
+        if set(old.get(part, "").split()).isdisjoint(new.get(part, "").split())
+        and ((part in old and part in new) or not part.startswith(_OPTIONAL_PREFIXES))
+    ]
+    details = {f"{prefix}{part}" for prefix in _DETAIL_PREFIXES for part in parts}
+    parts = [part for part in parts if part not in details]
+    return [] if all(part.startswith(_NAMING_PREFIX) for part in parts) else parts
+
+
+def select_revision(
+    pipelines: list[PipelineFingerprint],
+    revision: int,
+    pipeline: PipelineFingerprint,
+    on_change: OnChange,
+) -> tuple[list[PipelineFingerprint], int]:
+    """Return a table's `pipelines` and `revision` for a job that runs `pipeline`.
+
+    A return to an earlier pipeline reuses its revision. "keep" always starts a revision, so that
+    later jobs are compared only with the rows that were written from then on.
+
+    Raises:
+        TableError: `pipeline` differs from the current one, and `on_change` is "error".
+    """
+    if not pipelines:
+        return [pipeline], 0
+    equal_revisions = [
+        index
+        for index, item in enumerate(pipelines)
+        if item.digests is not None
+        and not list_differences(item, pipeline)
+        # If a later revision matches it too, their difference is in a part that it lacks.
+        and all(list_differences(item, later) for later in pipelines[index + 1 :])
+        and (index == revision or _list_file_parts(pipeline) <= _list_file_parts(item))
+    ]
+    if on_change == "keep":
+        kept_revisions = sorted({revision, *equal_revisions[-1:]})
+        pipeline = update_fingerprint(pipelines[revision], pipeline)
+        # Their outcomes now belong to `pipeline`, so no job can return to them.
+        pipelines = [
+            replace(item, stages=[], digests=None) if index in kept_revisions else item
+            for index, item in enumerate(pipelines)
+        ]
+        return [*pipelines, replace(pipeline, kept_revisions=kept_revisions)], len(pipelines)
+    if not (differences := list_differences(pipelines[revision], pipeline)):
+        return pipelines, revision
+    if on_change == "error":
+        raise build_refusal(differences)
+    if equal_revisions:
+        return pipelines, equal_revisions[-1]
+    return [*pipelines, pipeline], len(pipelines)
+
+
+def update_fingerprint(old: PipelineFingerprint, new: PipelineFingerprint) -> PipelineFingerprint:
+    """Return `new` with the `kept_revisions` of `old`, and the checksums that its client lacks."""
+    digests = new.digests and [dict(parts) for parts in new.digests]
+    if old.stages == new.stages and old.digests and digests and any(digests):
+        for index, part in sorted(_list_file_parts(old)):
+            digests[index].setdefault(part, old.digests[index][part])
+    return replace(new, digests=digests, kept_revisions=old.kept_revisions)
+
+
+def _list_file_parts(pipeline: PipelineFingerprint) -> set[tuple[int, str]]:
+    """Return the stage index and the part of each model file that has a checksum."""
+    return {
+        (index, part)
+        for index, parts in enumerate(pipeline.digests or [])
+        for part in parts
+        if part.startswith("value of file ")
+    }

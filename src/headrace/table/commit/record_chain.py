@@ -1,0 +1,316 @@
+"""The committed records of a table: a snapshot, the changes since, and archives of the index."""
+
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import partial
+from typing import Any, Literal, TypeVar
+
+from msgspec.structs import replace
+
+from headrace.errors import TableError
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.table.commit.records import (
+    RECORD_ID_TRANSACTION,
+    Change,
+    IndexEntry,
+    Outcome,
+    Record,
+    Summary,
+    apply_change,
+    decode_object,
+    encode_object,
+    get_record_epoch,
+)
+from headrace.table.delta.actions import RemoveFile
+from headrace.table.delta.delta_log import DeltaLog, LogState, load_snapshot
+from headrace.table.delta.layout import PROGRESS_DIRECTORY
+from headrace.table.delta.table_store import TableStore, run_concurrently
+from headrace.units import MIB
+
+T = TypeVar("T")
+ObjectKind = Literal["record", "ids", "files", "committed"]
+
+# A chain that reaches either limit is replaced by a snapshot. They bound recovery time and memory.
+MAX_CHAIN_LENGTH = 300
+MAX_CHAIN_BYTES = 16 * MIB
+
+
+class RecordChain:
+    """The state after the record `head_id`, which is 0 for a table without records.
+
+    `update_summary` and `stage_entries` take effect in memory at once, and become durable together
+    with the next record. Reads raise `ObjectNotFoundError` if a later commit has pruned the object.
+    """
+
+    def __init__(self, store: TableStore, log: DeltaLog, head_id: int) -> None:
+        self.summary = Summary(file_digest=0, has_checked_deletions=True)
+        self.head_id = head_id
+        # The changes that are not in an archive, by record id, in commit order.
+        self.changes: dict[int, Change] = {}
+        self.has_staged_state = False
+        self.table_id = log.get_metadata().id
+        self._store = store
+        self._path_prefix = _build_path_prefix(log)
+        self._size_bytes = 0
+        self.last_object_id = head_id
+        if head_id:
+            head = self.read_record(head_id)
+            base_ids = head.base if isinstance(head.base, list) else []
+            records = run_concurrently(partial(self.read_record, base_id) for base_id in base_ids)
+            for record_id, record in zip([*base_ids, head_id], [*records, head], strict=True):
+                self.apply_record(record_id, record)
+
+    @property
+    def has_entries(self) -> bool:
+        return bool(self.summary.archive_ids or self._list_recent_entries())
+
+    def read_record(self, record_id: int) -> Record:
+        return self._read_object(record_id, "record", Record)
+
+    def begin_epoch(self, epoch: int) -> None:
+        """Give new objects the ids of `epoch`."""
+        self.last_object_id = max(epoch << 32, self.last_object_id)
+
+    def update_summary(self, **fields: Any) -> None:
+        self.summary = replace(self.summary, **fields)
+        self.has_staged_state = True
+
+    def stage_entries(self, entries: Iterable[IndexEntry]) -> None:
+        """Append any number of `entries` to the index, or none if the iteration raises."""
+        archive_ids, pending, size_bytes = [], [], 0
+        self._archive_changes()
+        for entry in entries:
+            pending.append(entry)
+            size_bytes += _estimate_size(entry)
+            if size_bytes >= MAX_CHAIN_BYTES:
+                archive_ids.append(self._write_archive(pending, []))
+                pending, size_bytes = [], 0
+        if pending:
+            archive_ids.append(self._write_archive(pending, []))
+        self.update_summary(archive_ids=self.summary.archive_ids + archive_ids)
+
+    def write_record(self, change: Change) -> tuple[int, Record]:
+        """Make a record of `change` durable. It has no effect until a log entry points to it."""
+        is_full = len(self.changes) >= MAX_CHAIN_LENGTH or self._size_bytes >= MAX_CHAIN_BYTES
+        if is_full or self.has_staged_state:
+            self._archive_changes()
+        record = Record(change, base=list(self.changes) or self.summary, parent_id=self.head_id)
+        return self._write_objects({"record": record}), record
+
+    def apply_record(self, record_id: int, record: Record) -> None:
+        """Advance the chain by a committed `record`."""
+        if isinstance(record.base, Summary):
+            self.summary, self.changes, self._size_bytes = record.base, {}, 0
+        self.head_id, self.has_staged_state = record_id, False
+        change = self.changes[record_id] = record.change
+        apply_change(self.summary, record_id, change)
+        self._size_bytes += sum(map(_estimate_size, change.entries))
+        self._size_bytes += sum(
+            len(error.message) + len(error.traceback) for error in change.errors
+        )
+
+    def mark_committed(self) -> None:
+        """Store that the head is committed, for a copy of the table whose log is older."""
+        self._store.put(self._build_path(self.head_id, "committed"), b"")
+
+    def iterate_entries(self, archive_index: int = 0) -> Iterator[IndexEntry]:
+        """Yield the index in commit order, from the archive at `archive_index` to its end."""
+        recent_entries = self._list_recent_entries()
+        yield from self.iterate_archived_entries(archive_index)
+        yield from recent_entries
+
+    def iterate_archived_entries(self, start: int, stop: int | None = None) -> Iterator[IndexEntry]:
+        for archive_id in self.summary.archive_ids[start:stop]:
+            items = self._read_object(archive_id, "ids", list[IndexEntry | bytes])
+            yield from map(_upgrade_entry, items)
+
+    def iterate_file_paths(self) -> Iterator[str]:
+        """Yield at least every file ever committed with an epoch above `collected_epoch`."""
+        for archive_id in self._get_file_archive_ids():
+            yield from self._read_object(archive_id, "files", list[str])
+        yield from self._get_file_paths()
+
+    def prune_objects(self) -> None:
+        """Delete the objects that precede the head and that it does not refer to.
+
+        This is safe even after fencing: every later chain descends from this one, and the objects
+        that it adds have higher ids.
+        """
+        if self.has_staged_state:
+            return  # The committed head still refers to the records that were archived.
+        referenced_paths = {
+            *(self._build_path(record_id, "record") for record_id in self.changes),
+            *(self._build_path(archive_id, "ids") for archive_id in self.summary.archive_ids),
+            *(self._build_path(archive_id, "files") for archive_id in self._get_file_archive_ids()),
+        }
+        head_path = self._build_path(self.head_id, "record")
+        paths = {info.path for info in self._store.list_objects(PROGRESS_DIRECTORY)}
+        self._store.delete(
+            [path for path in paths - referenced_paths if self._path_prefix < path < head_path]
+        )
+
+    def _archive_changes(self) -> None:
+        archive_ids = self.summary.archive_ids
+        if entries := self._list_recent_entries():
+            archive_ids = [*archive_ids, self._write_archive(entries, self._get_file_paths())]
+        self.changes, self._size_bytes = {}, 0
+        self.update_summary(archive_ids=archive_ids)
+
+    def _write_archive(self, entries: list[IndexEntry], file_paths: list[str]) -> int:
+        return self._write_objects({"ids": entries, "files": file_paths})
+
+    def _write_objects(self, objects: dict[ObjectKind, object]) -> int:
+        self.last_object_id += 1
+        run_concurrently(
+            partial(self._put_once, self._build_path(self.last_object_id, kind), value)
+            for kind, value in objects.items()
+        )
+        return self.last_object_id
+
+    def _put_once(self, path: str, value: object) -> None:
+        """Never overwrite, because two jobs can share an epoch if the log has lost the first."""
+        data = encode_object(value)
+        if not self._store.put_if_absent(path, data):
+            with suppress(ObjectNotFoundError):
+                if self._store.read(path) == data:
+                    return
+            raise TableError(
+                f"another job has written {self._store.display_uri}/{path}. Run the job again."
+            )
+
+    def _list_recent_entries(self) -> list[IndexEntry]:
+        entries: list[IndexEntry] = []
+        for change in self.changes.values():
+            entries += [*map(_upgrade_entry, change.packed_input_ids), *change.entries]
+        return entries
+
+    def _get_file_paths(self) -> list[str]:
+        return [path for change in self.changes.values() for path in change.file_paths]
+
+    def _get_file_archive_ids(self) -> list[int]:
+        return [
+            archive_id
+            for archive_id in self.summary.archive_ids
+            if get_record_epoch(archive_id) > self.summary.collected_epoch
+        ]
+
+    def _read_object(self, record_id: int, kind: ObjectKind, object_type: type[T]) -> T:
+        path = self._build_path(record_id, kind)
+        uri = f"{self._store.display_uri}/{path}"
+        return decode_object(self._store.read(path), object_type, uri)
+
+    def _build_path(self, record_id: int, kind: ObjectKind) -> str:
+        return f"{self._path_prefix}{record_id:016x}.{kind}"
+
+
+def load_chain(store: TableStore, log: DeltaLog, min_head_id: int = 0) -> RecordChain:
+    """Return the chain that `log` points to, advancing `log` if a later commit has pruned it.
+
+    If the log has lost its pointer, or that is below `min_head_id`, the chain is recovered.
+
+    Raises:
+        TableError: Records are missing.
+    """
+    while True:
+        head_id = log.state.transactions.get(RECORD_ID_TRANSACTION, 0)
+        if head_id >= max(min_head_id, 1):
+            with suppress(ObjectNotFoundError):
+                return RecordChain(store, log, head_id)
+        try:
+            result: RecordChain | Exception = _recover_chain(store, log, max(head_id, min_head_id))
+        except ObjectNotFoundError as error:
+            result = error
+        log.refresh()
+        if log.state.transactions.get(RECORD_ID_TRANSACTION, 0) == head_id:
+            if isinstance(result, Exception):
+                raise TableError(
+                    f"{log.display_uri} is incomplete: {result}. If it is a copy, copy "
+                    f"{PROGRESS_DIRECTORY} again: it must not be older than the logs."
+                ) from result
+            return result
+
+
+def _recover_chain(store: TableStore, log: DeltaLog, min_head_id: int) -> RecordChain:
+    """Return the chain of the newest record in the store, or its parent's if it is uncommitted.
+
+    Once the remove actions that decide this have expired, a wrong choice is possible. It looks like
+    a change by another program, which reconciliation repairs.
+    """
+    objects = _list_objects(store, log)
+    record_ids = [object_id for object_id, kind in objects if kind == "record"]
+    head_id = max(record_ids, default=0)
+    if head_id < min_head_id:
+        raise ObjectNotFoundError(f"record {min_head_id:x} is not in {PROGRESS_DIRECTORY}")
+    chain = RecordChain(store, log, head_id)
+    if head_id > min_head_id:
+        head = chain.read_record(head_id)
+        if head.parent_id in record_ids and not _has_left_trace(head.change, load_snapshot(store)):
+            chain = RecordChain(store, log, head.parent_id or 0)
+    chain.last_object_id = max(objects)[0] if objects else 0
+    return chain
+
+
+def load_later_chain(store: TableStore, log: DeltaLog, head_id: int) -> RecordChain | None:
+    """Return the newest chain after `head_id` that the records alone prove to be committed.
+
+    There is one in a copy whose records are newer than its log. A record is committed if it is
+    marked so, if it is another's parent, or if its commit has pruned its parent.
+    """
+    objects = _list_objects(store, log)
+    record_ids = {object_id for object_id, kind in objects if kind == "record"}
+    committed_ids = {object_id for object_id, kind in objects if kind == "committed"}
+    for record_id in sorted((item for item in record_ids if item > head_id), reverse=True):
+        with suppress(ObjectNotFoundError):  # The original pruned it during the copy.
+            chain = RecordChain(store, log, record_id)
+            parent_id = chain.read_record(record_id).parent_id or 0
+            if record_id in committed_ids or (parent_id > head_id and parent_id not in record_ids):
+                return chain
+            committed_ids.add(parent_id)
+    return None
+
+
+def find_last_epoch(store: TableStore, log: DeltaLog) -> int:
+    """Return the last epoch that a record, an archive or a part of the sorted index is named after.
+
+    In a copy, `log` may lack that epoch.
+    """
+    pattern = re.compile(re.escape(log.get_metadata().id) + r"\.(?:\w{16}-)?([0-9a-f]{16})\.")
+    matches = (pattern.search(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
+    return get_record_epoch(max((int(match[1], 16) for match in matches if match), default=0))
+
+
+def _list_objects(store: TableStore, log: DeltaLog) -> list[tuple[int, str]]:
+    """Return the id and the kind of each record and archive in the store."""
+    pattern = re.compile(re.escape(_build_path_prefix(log)) + r"([0-9a-f]{16})\.(\w+)")
+    matches = (pattern.fullmatch(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
+    return [(int(match[1], 16), match[2]) for match in matches if match]
+
+
+def _has_left_trace(change: Change, snapshot: LogState) -> bool:
+    """Return whether `snapshot` has a file action of `change`, or `change` has none."""
+    actions = snapshot.file_actions
+    removals = [actions.get(path) for entry in change.entries for path in entry.removed_paths]
+    if change.file_paths:
+        return any(path in actions for path in change.file_paths)
+    return not removals or any(
+        isinstance(action, RemoveFile) and action.deletion_timestamp == change.removal_time_ms
+        for action in removals
+    )
+
+
+def _build_path_prefix(log: DeltaLog) -> str:
+    return f"{PROGRESS_DIRECTORY}/{log.get_metadata().id}."
+
+
+def _upgrade_entry(item: IndexEntry | bytes) -> IndexEntry:
+    """Format version 1 stored only the packed ids of outputs."""
+    if isinstance(item, bytes):
+        return IndexEntry(packed_input_ids=item, outcome=Outcome.OUTPUT)
+    return item
+
+
+def _estimate_size(entry: IndexEntry) -> int:
+    row_count_bytes = sum(8 * len(counts) for counts in entry.row_counts.values())
+    packed_fields = (entry.packed_input_ids, entry.packed_versions, entry.packed_ranks)
+    return sum(map(len, packed_fields)) + row_count_bytes

@@ -1,0 +1,1 @@
+"""The Delta transaction log, and the store that holds it."""

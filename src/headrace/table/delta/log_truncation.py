@@ -1,0 +1,66 @@
+"""Delete the log before a deletion, because its file statistics can hold deleted values."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+
+from headrace.errors import TableError
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.store import get_delta_location
+from headrace.storage.uri import redact_text
+from headrace.table.delta.delta_log import DeltaLog, LogListing
+from headrace.table.delta.table_store import TableStore
+
+
+def truncate_log(store: TableStore, last_version: int, cutoff_s: float) -> None:
+    """Checkpoint the last deletion, and delete the log before one that was checkpointed earlier.
+
+    A reader of any version may use the earlier entries until the checkpoint exists. So they are
+    deleted only if it was written by `cutoff_s`.
+    """
+    for index, version in enumerate(_iterate_deletion_versions(store, last_version)):
+        if index == 0 and _needs_checkpoint(store, version):
+            _write_checkpoint(store, version)
+        listing = _list_files(store, version)
+        if listing.checkpoint_version != version:
+            continue
+        if not (expired_paths := _list_files(store, version - 1).paths):
+            return
+        with suppress(ObjectNotFoundError):  # Log cleanup has passed `version`.
+            if all(store.stat(path).modified_s <= cutoff_s for path in listing.checkpoint_paths):
+                for path in listing.checkpoint_paths:
+                    store.put(path, store.read(path))  # `deltalake` does not sync a local file.
+                store.delete(expired_paths)
+                return
+
+
+def _iterate_deletion_versions(store: TableStore, last_version: int) -> Iterator[int]:
+    for version, actions in DeltaLog(store).enumerate_entries_backwards(last_version):
+        info = next((action.commit_info for action in actions if action.commit_info), {})
+        if (info.get("engineInfo"), info.get("operation")) == ("headrace", "DELETE"):
+            yield version
+
+
+def _list_files(store: TableStore, max_version: int) -> LogListing:
+    return DeltaLog(store, max_version=max_version).list_files(0)
+
+
+def _needs_checkpoint(store: TableStore, version: int) -> bool:
+    """Return whether `version` has no checkpoint, and log cleanup has left it readable."""
+    listing = _list_files(store, version)
+    versions = range(listing.checkpoint_version + 1, version + 1)
+    return bool(versions) and set(listing.entry_versions).issuperset(versions)
+
+
+def _write_checkpoint(store: TableStore, version: int) -> None:
+    from deltalake import DeltaTable
+    from deltalake.exceptions import DeltaError
+
+    url, options = get_delta_location(store.uri)
+    try:
+        DeltaTable(url, version=version, storage_options=options).create_checkpoint()
+    except (DeltaError, OSError) as error:
+        if _needs_checkpoint(store, version):
+            raise TableError(
+                f"cannot write a checkpoint of version {version} of {store.display_uri}, so its "
+                f"log may still hold values of deleted inputs: {redact_text(str(error))}"
+            ) from None

@@ -1,0 +1,1 @@
+"""Compaction, vacuum, verification and checkpoints."""

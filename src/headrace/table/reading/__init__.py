@@ -1,0 +1,1 @@
+"""Reads of a table that do not disturb the job that writes it."""

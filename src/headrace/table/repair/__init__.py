@@ -1,0 +1,1 @@
+"""Recovery from other programs' commits and from incomplete copies of a table."""

@@ -1,0 +1,1 @@
+"""The committed inputs that run again, and the comparison of their rows."""

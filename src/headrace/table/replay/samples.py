@@ -1,0 +1,225 @@
+"""The committed inputs that a new job runs again, and the comparison of their rows."""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Container, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import chain as chain_iterables
+from itertools import zip_longest
+from typing import NamedTuple
+
+import pyarrow as pa
+from pyroaring import BitMap
+
+from headrace.protocol.messages.outcome import OutputFiles
+from headrace.table.commit.record_chain import RecordChain
+from headrace.table.delta.delta_log import load_snapshot
+from headrace.table.delta.layout import parse_data_epoch, parse_origin
+from headrace.table.delta.live_files import LiveFiles
+from headrace.table.delta.table_store import TableStore
+from headrace.table.index.lineage import FileLineage
+from headrace.table.index.search import SortedIndex, search_index
+from headrace.table.reading.data_files import match_rows, open_file, read_input_rows
+from headrace.table.replay.comparison import Output, compare_outputs, match_first_row
+from headrace.units import MIB
+
+SAMPLE_COUNT = 16
+# A source column with so few values, such as a language, may select a model or a setting.
+_MAX_CATEGORY_COUNT, _MAX_RARE_COUNT = 16, 4
+# Of a longer output, the later rows are only counted.
+_MAX_COMPARED_BYTES = 4 * MIB
+_MAX_CONCURRENT_READS = 4
+
+
+class _StoredOutput(NamedTuple):
+    revision: int
+    # The version of the input, or 0 if it has no output.
+    version: int
+    # According to the index, which also counts rows that a copy of the file has dropped.
+    row_counts: dict[str, int]
+
+
+def select_candidates(outputs: BitMap, count: int) -> BitMap:
+    """Return evenly spaced positions of `outputs`, including the first and the last one."""
+    ranks = [(len(outputs) - 1) * index // (count - 1) for index in range(count)]
+    return BitMap(outputs[rank] for rank in ranks if outputs)
+
+
+def select_rare_inputs(rows: Mapping[int, Mapping[str, object]]) -> BitMap:
+    """Return a position for each of the rarest values in the columns that have few values."""
+    positions: dict[str, dict[object, list[int]]] = defaultdict(lambda: defaultdict(list))
+    for position, row in rows.items():
+        for name, value in row.items():
+            if isinstance(value, str | int | None):
+                positions[name][value].append(position)
+    columns = [column for column in positions.values() if len(column) <= _MAX_CATEGORY_COUNT]
+    groups = [g for c in columns for g in c.values() if len(g) * SAMPLE_COUNT < len(rows)]
+    first_positions = dict.fromkeys(group[0] for group in sorted(groups, key=len))
+    return BitMap(list(first_positions)[:_MAX_RARE_COUNT])
+
+
+class ReplaySample:
+    """Those of the `candidate_ids`, by position, whose outputs are compared.
+
+    Args:
+        revisions: Only the outputs of these revisions of the pipeline are compared.
+        preferred_positions: These candidates follow the first two inputs of the sample.
+
+    Attributes:
+        positions: The sample. Its first inputs are the shortest ones of each revision.
+        versions: The committed version of each of its inputs, or 0 if it has no output.
+        nonempty_count: The number of its inputs that have rows.
+        epochs: The epoch that has computed each of those, unless its file was rewritten.
+    """
+
+    def __init__(
+        self,
+        store: TableStore,
+        chain: RecordChain,
+        schema: str | None,
+        candidate_ids: Mapping[int, str],
+        revisions: Container[int],
+        preferred_positions: Container[int] = (),
+    ) -> None:
+        self._store = store
+        self._input_ids = candidate_ids
+        input_ids = list(candidate_ids.values())
+        find_outputs = partial(_find_outputs, store, input_ids)
+        outputs = search_index(store, chain, find_outputs, selected_ids=set(input_ids))
+        paths = {path for output in outputs.values() for path in output.row_counts}
+        updated_paths = find_updated_files(store, paths)
+        # The number of rows, by revision and position.
+        row_counts: dict[int, dict[int, int]] = defaultdict(dict)
+        for position, input_id in candidate_ids.items():
+            output = outputs.get(input_id)
+            if (
+                output
+                and output.revision in revisions
+                and updated_paths.isdisjoint(output.row_counts)
+            ):
+                row_counts[output.revision][position] = sum(output.row_counts.values())
+        turns = zip_longest(*map(_select_shortest, row_counts.values()))
+        keys = [key for key in chain_iterables(*turns) if key is not None]
+        keys[2:2] = [k for k in chain_iterables(*row_counts.values()) if k in preferred_positions]
+        self.positions = list(dict.fromkeys(keys))[:SAMPLE_COUNT]
+        self.versions = {key: outputs[candidate_ids[key]].version for key in self.positions}
+        self.nonempty_count = sum(
+            bool(outputs[candidate_ids[key]].row_counts) for key in self.positions
+        )
+        self.epochs = {
+            key: epoch
+            for key in self.positions
+            for path in outputs[candidate_ids[key]].row_counts
+            if (epoch := parse_data_epoch(path)) and epoch == parse_origin(path)
+        }
+        # They are read now, because compaction and VACUUM may delete their files.
+        self._stored_outputs = self._read_outputs(
+            {
+                key: OutputFiles(schema, tuple(outputs[candidate_ids[key]].row_counts))
+                for key in self.positions
+            }
+        )
+
+    def has_value(self, input_id: str, column: str, value: object) -> bool:
+        """Return whether the first stored row of an input of the sample has `value` in `column`."""
+        output = self._stored_outputs.get(input_id)
+        return bool(output and output.row_count and output.rows[column][0].as_py() == value)
+
+    def list_differences(
+        self,
+        runs: list[dict[int, OutputFiles]],
+        volatile_columns: Collection[str],
+        *,
+        unlisted_ids: Collection[str] = (),
+        may_deduplicate: bool = False,
+    ) -> list[str]:
+        """Describe the columns in which the first of `runs` differs from the stored outputs.
+
+        Fields in which a second run differs from the first one are random, and are ignored. All
+        `unlisted_ids` of one epoch may have no rows, because a stage's own data may omit that job's
+        inputs. With `may_deduplicate`, a longer output of one need only have the first stored row.
+        """
+        outputs = self._read_outputs(runs[0])
+        ignored_paths: set[tuple[str, ...]] = {(column,) for column in volatile_columns}
+        for repeated_outputs in map(self._read_outputs, filter(None, runs[1:])):
+            ignored_paths.update(compare_outputs(outputs, repeated_outputs))
+            outputs = {input_id: outputs[input_id] for input_id in repeated_outputs}
+        epochs = {self._input_ids[position]: epoch for position, epoch in self.epochs.items()}
+        unlisted_ids = outputs.keys() & unlisted_ids
+        epochs_with_rows = {epochs.get(key) for key in unlisted_ids if outputs[key].row_count}
+        epochs_with_rows.discard(None)
+        for input_id in unlisted_ids:
+            output, stored = outputs[input_id], self._stored_outputs[input_id]
+            may_be_empty = may_deduplicate or epochs.get(input_id) not in epochs_with_rows
+            if may_be_empty and not output.row_count:
+                del outputs[input_id]
+            elif may_deduplicate and output.row_count > stored.row_count:
+                outputs[input_id] = match_first_row(stored, output, ignored_paths)
+        differences = compare_outputs(self._stored_outputs, outputs)
+        return [
+            text
+            for path, text in differences.items()
+            if not any(path[: len(ignored)] == ignored for ignored in ignored_paths)
+        ]
+
+    def _read_outputs(self, outputs: dict[int, OutputFiles]) -> dict[str, Output]:
+        input_ids = [self._input_ids[position] for position in outputs]
+        with ThreadPoolExecutor(_MAX_CONCURRENT_READS) as pool:
+            results = pool.map(self._read_output, input_ids, outputs.values())
+            return dict(zip(input_ids, results, strict=True))
+
+    def _read_output(self, input_id: str, files: OutputFiles) -> Output:
+        id_array, row_count = pa.array([input_id]), 0
+        for path in files.paths:
+            with open_file(self._store, path) as file:
+                row_count += int(match_rows(file, id_array).sum())
+        if not (files.schema and row_count):
+            return Output(0, pa.table({}))
+        tables: list[pa.Table] = []
+        for rows in chain_iterables.from_iterable(
+            read_input_rows(self._store, path, id_array, files.schema) for path in files.paths
+        ):
+            # The copy releases the rows of other inputs that were read with these.
+            tables.append(rows.sort_by("row_index"))
+            if sum(table.nbytes for table in tables) > _MAX_COMPARED_BYTES:
+                break
+        return Output(row_count, pa.concat_tables(tables))
+
+
+def _select_shortest(row_counts: dict[int, int]) -> list[int]:
+    """Return the position with the fewest rows in each group of neighbors, the shortest first."""
+
+    def rank_output(position: int) -> tuple[bool, int]:
+        return not row_counts[position], row_counts[position]  # No rows show the least.
+
+    positions, step = list(row_counts), math.ceil(len(row_counts) / SAMPLE_COUNT)
+    groups = [positions[start : start + step] for start in range(0, len(positions), step)]
+    return sorted((min(group, key=rank_output) for group in groups), key=rank_output)
+
+
+def _find_outputs(
+    store: TableStore, input_ids: list[str], index: SortedIndex
+) -> dict[str, _StoredOutput]:
+    files = LiveFiles(load_snapshot(store, is_columnar=True))
+    states = index.find_ids(input_ids)
+    versions = (states.versions * states.has_output).tolist()
+    items = zip(input_ids, states.revisions.tolist(), versions, strict=True)
+    outputs = {key: _StoredOutput(revision, version, {}) for key, revision, version in items}
+    lineage = FileLineage(index.read_file_rows(), files)
+    for row_index, file_index in zip(*lineage.find_live_files(states.file_keys), strict=True):
+        input_id, path = input_ids[states.input_indexes[row_index]], str(files.paths[file_index])
+        outputs[input_id].row_counts[path] = int(states.row_counts[row_index])
+    # Another program may have moved some rows since the job opened the table.
+    ids_with_rows = {input_ids[input_index] for input_index in states.input_indexes}
+    return {
+        key: item for key, item in outputs.items() if item.row_counts or key not in ids_with_rows
+    }
+
+
+def find_updated_files(store: TableStore, paths: Iterable[str]) -> set[str]:
+    """Return those of `paths` in which another program may have changed values."""
+    if not (foreign_paths := {path for path in paths if parse_data_epoch(path) is None}):
+        return set()
+    files = load_snapshot(store).get_active_files()
+    return {path for path in foreign_paths if path not in files or files[path].data_change}

@@ -1,0 +1,1 @@
+"""Column types, and how a table's schema grows."""
