@@ -6,8 +6,9 @@ from urllib.parse import parse_qsl
 import pytest
 
 from headrace.sources.listing import list_files
-from headrace.storage.failures import StoreUnavailableError, retry_listing
+from headrace.storage.failures import StoreUnavailableError
 from headrace.storage.interface import ObjectInfo
+from headrace.storage.listing_order import retry_listing
 
 PAGE_SIZE = 2
 # The order of Azure's hierarchical namespace. By bytes, "day1-extra/" precedes "day1/".
@@ -34,6 +35,16 @@ def test_restarted_listing_yields_each_object_once_in_any_order(paths):
 
 def test_restarted_listing_loses_nothing_if_its_last_object_was_deleted():
     assert set(list_with_one_failure(PATHS[:2], [PATHS[0], *PATHS[2:]])) == set(PATHS)
+
+
+def test_restarted_listing_in_another_order_loses_no_object():
+    assert set(list_with_one_failure(["a", "b"], ["c", "b", "a"])) == {"a", "b", "c"}
+
+
+def test_restarted_sorted_listing_repeats_nothing_after_a_deletion():
+    paths = [f"{index:03}" for index in range(100)]
+
+    assert list_with_one_failure(paths[:50], paths[1:]) == paths
 
 
 @pytest.mark.parametrize(("failure_count", "expected_start_count"), [(1, 1), (8, 2)])

@@ -9,11 +9,10 @@ import math
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import TypeVar
 
 from headrace.errors import StorageError
-from headrace.storage.interface import ObjectInfo
 from headrace.storage.uri import redact_text
 
 T = TypeVar("T")
@@ -131,28 +130,3 @@ def retry_while_unavailable(
                 time.sleep(delay_s)
             elif stop.wait(delay_s):
                 raise
-
-
-def retry_listing(list_objects: Callable[[], Iterator[ObjectInfo]]) -> Iterator[ObjectInfo]:
-    """Yield the objects of a listing, which is restarted after each `StoreUnavailableError`.
-
-    Services differ in their order, so a comparison of paths cannot tell which objects were already
-    yielded. A restarted listing is instead skipped up to the last yielded path. If that object was
-    deleted meanwhile, all objects are yielded again.
-    """
-    backoff, last_path = Backoff(), None
-    while True:
-        is_skipping = last_path is not None
-        try:
-            for info in list_objects():
-                if is_skipping:
-                    is_skipping = info.path != last_path
-                else:
-                    last_path = info.path
-                    yield info
-        except StoreUnavailableError as error:
-            time.sleep(backoff.record_failure(error))
-        else:
-            if not is_skipping:
-                return
-            last_path = None

@@ -54,10 +54,10 @@ class Store(Protocol):
     def list_objects(
         self, prefix: str = "", *, start_after: str | None = None
     ) -> Iterator[ObjectInfo]:
-        """Yield the objects at any depth under the directory `prefix`, in the store's order.
+        """Yield the objects at any depth under the directory `prefix`, in any order.
 
-        Most stores sort by path, but Azure's hierarchical namespace sorts "/" before all other
-        characters. So `start_after` is exact only among names of a fixed width.
+        An object may be yielded twice. Azure's hierarchical namespace sorts "/" before all other
+        characters, so `start_after` is exact only among names of a fixed width.
         """
 
     def delete(self, paths: Iterable[str]) -> None:

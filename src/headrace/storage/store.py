@@ -8,8 +8,9 @@ from urllib.parse import quote
 from headrace.storage.backends.cloud_options import read_cloud_options
 from headrace.storage.backends.local import LocalStore
 from headrace.storage.backends.redirects import build_proxy_options
-from headrace.storage.failures import retry_listing, retry_while_unavailable
+from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
+from headrace.storage.listing_order import retry_listing
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import (
     get_bucket_name,

@@ -83,6 +83,8 @@ class Bucket:
     def __init__(self, uri: str, options: dict[str, str]) -> None:
         self.uri = uri
         self.cloud = get_cloud(uri)
+        # Google Cloud and Azure compare an offset with each key. So does an S3 service that sorts.
+        self.is_known_to_sort = self.cloud != "s3"
         self._options = options
         self._has_succeeded = False
         # The service has reported a missing object with an error code.

@@ -26,6 +26,7 @@ from headrace.storage.failures import (
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo, ObjectWriter
+from headrace.storage.listing_order import ListingOrder
 from headrace.storage.reader import open_version
 from headrace.units import MIB
 
@@ -111,14 +112,20 @@ class ObjectStore:
 
         key_prefix = self._build_key(name_prefix)
         root_length = len(key_prefix) - len(name_prefix)
-        page, next_query = list_page(self._bucket, key_prefix, {})
-        page = [info._replace(path=info.path[root_length:]) for info in page]
-        yield from (info for info in page if not info.path.endswith("/"))
-        if next_query:
-            # `list_page` needs new credentials and a connection each time. S3 sorts by key, so
-            # the remaining matches are the next objects of the directory.
-            remaining = self.list_objects(start_after=page[-1].path if page else None)
-            yield from takewhile(has_prefix, remaining) if page else filter(has_prefix, remaining)
+        order, query = ListingOrder(), dict[str, str]()
+        while True:
+            page, query = list_page(self._bucket, key_prefix, query)
+            for info in page:
+                order.add_path(path := info.path[root_length:])
+                if not path.endswith("/"):
+                    yield info._replace(path=path)
+            if not query:
+                return
+            # `list_page` needs new credentials and a connection each time. If the service sorts
+            # across pages, the remaining matches are the next objects of the directory.
+            if order.is_sorted and 0 < len(page) < order.path_count:
+                yield from takewhile(has_prefix, self.list_objects(start_after=order.last_path))
+                return
 
     def is_directory(self) -> bool:
         """Return whether the object at the root is marked as a directory or has others below it."""
@@ -172,6 +179,22 @@ class ObjectStore:
         return open_signed_url(self._bucket.sign_url(key), "read", f"{self._bucket.uri}/{key}")
 
     def _list_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
+        """Yield at least the keys above `offset`. Only a service that sorts can skip the others."""
+        if offset and not self._bucket.is_known_to_sort:
+            order = ListingOrder()
+            for info in self._request_keys(directory, ""):
+                order.add_path(info.path)
+                yield info
+                if order.is_sorted:
+                    self._bucket.is_known_to_sort = True
+                    offset = max(offset, info.path)
+                    break
+            else:
+                return
+        yield from self._request_keys(directory, offset)
+
+    def _request_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
+        order = ListingOrder()
         with self._bucket.translate_errors("list", directory):
             try:
                 if not (is_regular_key(directory) and is_regular_key(offset)):
@@ -181,8 +204,8 @@ class ObjectStore:
                 )
                 for page in pages:
                     for metadata in page:
-                        offset = metadata["path"]
-                        yield _build_info(offset, metadata)
+                        order.add_path(metadata["path"])
+                        yield _build_info(metadata["path"], metadata)
                 return
             except InvalidPathError as error:
                 if needs_oauth_token(self._bucket.uri) and not self._bucket.read_bearer_header():
@@ -192,6 +215,7 @@ class ObjectStore:
         from headrace.storage.backends.s3_listing import list_all_keys
 
         list_keys = list_azure_keys if self._bucket.cloud == "az" else list_all_keys
+        offset = order.last_path if order.is_sorted else offset
         yield from list_keys(self._bucket, directory and directory + "/", offset)
 
     def _build_key(self, path: str) -> str:

@@ -131,9 +131,13 @@ class TableStore:
         return True
 
     def list_objects(self, directory: str, *, start_after: str | None = None) -> list[ObjectInfo]:
-        return self._retry(
-            lambda: list(self.backend.list_objects(f"{directory}/", start_after=start_after))
-        )
+        """Return the objects sorted by path, whatever the order of the store."""
+
+        def list_once() -> dict[str, ObjectInfo]:
+            objects = self.backend.list_objects(f"{directory}/", start_after=start_after)
+            return {info.path: info for info in objects}
+
+        return sorted(self._retry(list_once).values())
 
     def delete(self, paths: list[str]) -> None:
         for start in range(0, len(paths), _PATHS_PER_DELETION):
