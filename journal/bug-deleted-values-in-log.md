@@ -14,3 +14,9 @@ orders log cleanup and time travel. Deleting entries directly after their checkp
 **Cost.** `vacuum` reads the log's entries, and writes one checkpoint after a deletion. Versions before it leave the history after the retention.
 
 **Tests.** `tests/table/test_log_truncation.py`.
+
+## Files that other programs derive from the log
+
+After `DeltaTable.compact_logs`, a deleted value remained as a bound in `*.compacted.json`, and Spark's `.crc` files can list files too. Log cleanup
+knows neither. Adding each name to the log's pattern would miss the next one, and any file whose deletion entry has expired. So `vacuum` deletes every
+object of the log that is named after a version before the log's first. No reader can use such a file.

@@ -13,3 +13,9 @@ Those of a compaction that is interrupted, fails otherwise or is paused for a da
 **A regression.** The first version cleaned up after any error. An independent test showed that Ctrl-C just after a commit then deleted the committed file, because the log's state was half updated. Only a `TableError` does so now.
 
 **Test.** `test_discarded_merge_leaves_no_file_with_deleted_rows` in `tests/table/test_compaction.py`.
+
+## Replaced by the retention of `vacuum`
+
+The three days stood in for fencing, which `headrace.vacuumCutoff` already gives: a compaction cannot commit a file that is older than that mark.
+So `vacuum` now applies its own retention to uncommitted merges, and the compaction deletes nothing. That removed both ages and the cleanup that had
+the regression. With a retention of 0, a running compaction loses the work since its last commit, at most a minute's.

@@ -3,6 +3,7 @@
 import os
 import time
 
+import polars
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
@@ -96,3 +97,28 @@ def test_log_without_a_deletion_is_kept(tmp_path):
     vacuum_table(tmp_path, retention_hours=0)
 
     assert find_first_version(tmp_path) == 0
+
+
+@pytest.mark.parametrize("is_log_cleaned", [False, True])
+def test_files_that_other_programs_derive_from_the_log_lose_a_deleted_value(
+    tmp_path, is_log_cleaned
+):
+    table_path = tmp_path / "table"
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [[{"caption": "confidential"}], [{"caption": "public"}]])
+    version = DeltaTable(table_path).version()
+    DeltaTable(table_path).compact_logs(0, version)
+    (table_path / f"_delta_log/{version:020}.crc").write_text('{"allFiles": "confidential"}')
+    deletion_version = delete_input(table_path, "input-0")
+    delete_input(table_path, "unknown")
+    (table := DeltaTable(table_path)).compact_logs(deletion_version, table.version())
+    if is_log_cleaned:
+        table.create_checkpoint()
+        for path in table_path.glob(f"_delta_log/{'?' * 20}.json"):
+            if int(path.name[:20]) < table.version():
+                path.unlink()
+
+    vacuum_table(table_path, retention_hours=0)
+
+    assert not [path for path in table_path.glob("_delta_log/*") if b"confid" in path.read_bytes()]
+    assert polars.read_delta(str(table_path))["caption"].to_list() == ["public"]

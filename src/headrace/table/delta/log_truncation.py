@@ -1,5 +1,6 @@
 """Delete the log before a deletion, because its file statistics can hold deleted values."""
 
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 
@@ -8,7 +9,10 @@ from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.store import get_delta_location
 from headrace.storage.uri import redact_text
 from headrace.table.delta.delta_log import DeltaLog, LogListing
+from headrace.table.delta.layout import LOG_DIRECTORY
 from headrace.table.delta.table_store import TableStore
+
+_VERSION_PATTERN = re.compile(rf"{LOG_DIRECTORY}/\d{{20}}\.")
 
 
 def truncate_log(store: TableStore, last_version: int, cutoff_s: float) -> None:
@@ -17,6 +21,11 @@ def truncate_log(store: TableStore, last_version: int, cutoff_s: float) -> None:
     A reader of any version may use the earlier entries until the checkpoint exists. So they are
     deleted only if it was written by `cutoff_s`.
     """
+    _delete_entries(store, last_version, cutoff_s)
+    _delete_derived_files(store)
+
+
+def _delete_entries(store: TableStore, last_version: int, cutoff_s: float) -> None:
     for index, version in enumerate(_iterate_deletion_versions(store, last_version)):
         if index == 0 and _needs_checkpoint(store, version):
             _write_checkpoint(store, version)
@@ -31,6 +40,18 @@ def truncate_log(store: TableStore, last_version: int, cutoff_s: float) -> None:
                     store.put(path, store.read(path))  # `deltalake` does not sync a local file.
                 store.delete(expired_paths)
                 return
+
+
+def _delete_derived_files(store: TableStore) -> None:
+    """Delete all that other programs have derived from versions that the log no longer has.
+
+    A log compaction file or a checksum file is named after its first version. No reader uses one
+    whose version precedes the log.
+    """
+    log_paths = DeltaLog(store).list_files(0).paths
+    paths = (info.path for info in store.list_objects(LOG_DIRECTORY))
+    first_prefix = min(log_paths, default="").partition(".")[0]
+    store.delete([path for path in paths if _VERSION_PATTERN.match(path) and path < first_prefix])
 
 
 def _iterate_deletion_versions(store: TableStore, last_version: int) -> Iterator[int]:

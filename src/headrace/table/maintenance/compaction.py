@@ -15,13 +15,13 @@ from pathlib import Path
 from msgspec import Struct
 
 from headrace.errors import TableError
-from headrace.protocol.messages.outcome import DataFile
 from headrace.protocol.messages.rewrite import (
     RewriteFailure,
     RewriteOutcome,
     RewriteResult,
     RewriteTask,
 )
+from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.delta.actions import Action, AddFile, FileStatistics, build_merge_actions
 from headrace.table.delta.checkpoint import CHECKPOINT_INTERVAL, create_checkpoint_task
 from headrace.table.delta.delta_log import FILE_COLUMNS, DeltaLog
@@ -29,7 +29,6 @@ from headrace.table.delta.layout import COMPACTION_EPOCH, parse_origin
 from headrace.table.delta.table_store import (
     COMMAND_TIMEOUT_S,
     TableStore,
-    delete_garbage,
     run_concurrently,
 )
 from headrace.table.index.parts import update_index
@@ -47,8 +46,6 @@ from headrace.units import KIB, MIB
 DEFAULT_TARGET_SIZE_BYTES = 256 * MIB
 # A running job repeats the commit with which one of these conflicts, so they are rare.
 COMMIT_INTERVAL_S = 60.0
-# `vacuum_table` keeps an uncommitted merged file for much longer than this.
-MAX_UNCOMMITTED_AGE_S = 86_400
 # `vacuum_table` commits this time of the store before it deletes uncommitted merged files that
 # are older. So no pause or clock skew lets a compaction commit a deleted file.
 VACUUM_CUTOFF_TRANSACTION = "headrace.vacuumCutoff"
@@ -202,35 +199,19 @@ def _commit_merges(
         for paths, outcome in merges.items()
         if isinstance(outcome, RewriteResult) and outcome.file
     }
-    objects = run_concurrently(partial(store.stat, file.path) for file in files.values())
-    oldest_time_s = min((info.modified_s for info in objects), default=math.inf)
-    log.refresh()
     try:
-        while (
-            (actions := _build_actions(log, schema, merges))
-            and time.time() < oldest_time_s + MAX_UNCOMMITTED_AGE_S
-            and oldest_time_s > log.state.transactions.get(VACUUM_CUTOFF_TRANSACTION, 0)
-        ):
-            log.check_not_rolled_back()
-            if log.try_append("OPTIMIZE", actions):
-                break
-    except TableError:  # Any other error, such as an interrupt, can leave `log.state` half updated.
-        _delete_outdated_merges(store, log, files)
-        raise
-    _delete_outdated_merges(store, log, files)
+        objects = run_concurrently(partial(store.stat, file.path) for file in files.values())
+        oldest_time_s = min((info.modified_s for info in objects), default=math.inf)
+    except ObjectNotFoundError:
+        oldest_time_s = -math.inf
+    log.refresh()
+    while actions := _build_actions(log, schema, merges):
+        if oldest_time_s <= log.state.transactions.get(VACUUM_CUTOFF_TRANSACTION, 0):
+            break
+        log.check_not_rolled_back()
+        if log.try_append("OPTIMIZE", actions):
+            break
     return [paths for paths, file in files.items() if file.path in log.state.file_actions]
-
-
-def _delete_outdated_merges(
-    store: TableStore, log: DeltaLog, files: dict[tuple[str, ...], DataFile]
-) -> None:
-    """They can have rows that a deletion must erase, which `vacuum_table` would keep for days."""
-    discarded_paths = [
-        file.path
-        for paths, file in files.items()
-        if not (file.path in log.state.file_actions or _are_live(log, paths))
-    ]
-    delete_garbage([partial(store.delete, discarded_paths)])
 
 
 def _are_live(log: DeltaLog, paths: tuple[str, ...]) -> bool:

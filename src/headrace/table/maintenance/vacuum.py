@@ -21,7 +21,7 @@ from headrace.table.delta.log_truncation import truncate_log
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.table.index.rows import hash_paths
 from headrace.table.index.search import SortedIndex, search_index
-from headrace.table.maintenance.compaction import MAX_UNCOMMITTED_AGE_S, VACUUM_CUTOFF_TRANSACTION
+from headrace.table.maintenance.compaction import VACUUM_CUTOFF_TRANSACTION
 from headrace.table.reading.data_files import open_file
 from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.repair.missing_files import MISSING_FILE_REMEDY, check_exists
@@ -43,8 +43,6 @@ _UNIT_DURATIONS_S = {
     "week": 604_800,
 }
 _INTERVAL_TERM = rf"\s*(\d+)\s+({'|'.join(_UNIT_DURATIONS_S)})s?"
-# Even with a shorter retention, `compact_table` can commit every merged file that it has written.
-_MIN_MERGED_FILE_AGE_MS = 3 * MAX_UNCOMMITTED_AGE_S * 1000
 # The name that `deltalake` and Spark give a data file.
 _FOREIGN_FILE_PATTERN = re.compile(r"part-[^/]*\.parquet")
 # Other Delta writers rely on VACUUM to keep their uncommitted files for this long.
@@ -58,7 +56,8 @@ def vacuum_table(
     """Delete the files that neither table has used for `retention_hours`, and return their paths.
 
     A file that a job can still commit is never deleted, whatever the retention. The retention
-    only protects readers of earlier versions. It defaults to that of each table's properties.
+    protects readers of earlier versions, and the uncommitted work of a compaction. It
+    defaults to that of each table's properties.
     """
     if retention_hours is not None and retention_hours < 0:
         raise ConfigurationError(f"retention_hours={retention_hours} must not be negative")
@@ -127,6 +126,7 @@ class _VacuumPlan:
         self._start_ms = start_ms
         # The value for VACUUM_CUTOFF_TRANSACTION, or 0 if no merged file needs one.
         self._merge_cutoff_s = 0
+        self._uncommitted_merges: set[str] = set()
         # The content of LAST_USE_PATH: the unused files that outlive their remove actions.
         self._last_use_times_ms: dict[str, int] | None = None
         for log in (snapshot.log, snapshot.error_table.log):
@@ -170,6 +170,10 @@ class _VacuumPlan:
                 last_use_ms = int(info.modified_s * 1000)
             if last_use_ms <= self._start_ms - retention_ms:
                 self.expired_paths.append(info.path)
+                if info.path in self._uncommitted_merges:
+                    # A listing and `stat` may round the time differently.
+                    cutoff_s = math.ceil(info.modified_s) + 1
+                    self._merge_cutoff_s = max(self._merge_cutoff_s, cutoff_s)
             else:
                 kept_times_ms[info.path] = last_use_ms
         if is_extended:
@@ -196,11 +200,8 @@ class _VacuumPlan:
                 if age_ms >= _MIN_FOREIGN_FILE_AGE_MS and self._is_foreign_file(log, path, info):
                     yield info, None
             elif epoch == COMPACTION_EPOCH:
-                if age_ms >= _MIN_MERGED_FILE_AGE_MS:
-                    # A listing and `stat` may round the time differently.
-                    cutoff_s = math.ceil(info.modified_s) + 1
-                    self._merge_cutoff_s = max(self._merge_cutoff_s, cutoff_s)
-                    yield info, None
+                self._uncommitted_merges.add(info.path)
+                yield info, None
             elif epoch <= closed_epoch:
                 yield info, None
 
