@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import time
 
 import polars
 import pyarrow as pa
@@ -102,11 +101,14 @@ def test_merge_of_a_file_that_a_job_replaces_meanwhile_is_discarded(tmp_path, mo
     run_job(tmp_path, VERSIONS)
     run = TableRun(tmp_path, VERSIONS | {"a": THREE_ROWS})
 
-    def replace_and_vacuum():
+    def replace_and_delete():
         run.commit_inputs(1)
-        vacuum_table(tmp_path, retention_hours=0)
+        paths = vacuum_table(tmp_path, retention_hours=0, dry_run=True)
+        # A vacuum would also discard the other merge.
+        [replaced_path] = (path for path in paths if not path.startswith("_data/00000000/"))
+        (tmp_path / replaced_path).unlink()
 
-    run_after_first_merge(monkeypatch, replace_and_vacuum)
+    run_after_first_merge(monkeypatch, replace_and_delete)
 
     assert compact_in_pairs(tmp_path) == CompactionResult(2, 1)
     run.finish()
@@ -127,7 +129,7 @@ def test_discarded_merge_leaves_no_file_with_deleted_rows(tmp_path, monkeypatch)
 
 
 @pytest.mark.slow
-def test_compaction_that_a_changed_type_fails_deletes_its_outdated_merge(tmp_path, monkeypatch):
+def test_vacuum_deletes_the_merge_of_a_compaction_that_a_changed_type_fails(tmp_path, monkeypatch):
     def change_type():
         run_job(tmp_path, {"a": THREE_ROWS})
         monkeypatch.setattr(compaction, "has_retyped_columns", lambda *_: True)
@@ -136,6 +138,8 @@ def test_compaction_that_a_changed_type_fails_deletes_its_outdated_merge(tmp_pat
     run_after_first_merge(monkeypatch, change_type)
     with pytest.raises(TableError, match="has changed its type"):
         compact_table(tmp_path)
+
+    vacuum_table(tmp_path, retention_hours=0)
 
     assert not list(tmp_path.glob("_data/00000000/*"))
 
@@ -155,16 +159,26 @@ def test_interrupt_while_a_commit_is_applied_deletes_no_committed_file(tmp_path,
     assert (tmp_path / path).exists()
 
 
-def test_vacuum_deletes_an_uncommitted_merged_file_only_after_days(tmp_path, monkeypatch):
+def test_vacuum_applies_its_retention_to_the_file_of_an_interrupted_merge(tmp_path, monkeypatch):
+    def interrupt():
+        raise KeyboardInterrupt
+
     run_job(tmp_path, VERSIONS)
-    monkeypatch.setattr(compaction, "MAX_UNCOMMITTED_AGE_S", 0)
-    assert compact_table(tmp_path) == CompactionResult(0, 0)
-    assert vacuum_table(tmp_path, retention_hours=0) == []
+    monkeypatch.setattr(compaction, "_commit_merges", lambda *_: interrupt())
+    with pytest.raises(KeyboardInterrupt):
+        compact_table(tmp_path)
     [path] = tmp_path.glob("_data/00000000/*")
 
-    os.utime(path, (time.time() - 4 * 86_400,) * 2)
-
+    assert vacuum_table(tmp_path, retention_hours=1) == []
     assert vacuum_table(tmp_path, retention_hours=0) == [str(path.relative_to(tmp_path))]
+
+
+def test_vacuum_without_retention_costs_a_running_compaction_only_its_work(tmp_path, monkeypatch):
+    run_job(tmp_path, VERSIONS)
+    run_after_first_merge(monkeypatch, lambda: vacuum_table(tmp_path, retention_hours=0))
+
+    assert compact_table(tmp_path) == CompactionResult(0, 0)
+    assert_current(tmp_path, VERSIONS)
 
 
 def test_long_compaction_runs_in_processes_and_commits_in_steps(tmp_path, monkeypatch):
