@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from headrace.memory.ledger import Ledger
 from headrace.protocol.messages.control import (
+    Admission,
     Peer,
     ReportFault,
     RunMessage,
@@ -55,11 +56,12 @@ class RunContext:
         )
         self._ids = itertools.count(first_id)
         self.is_provisional = run.is_provisional
+        self.admission = Admission(is_admitted=False) if run.is_provisional else run.admission
         self._deferred_messages: list[WorkerMessage] = []
 
     def confirm_run(self, run: StartRun) -> None:
         """Turn the provisional run into `run`, and send the messages that awaited its id."""
-        self.run_id, self.is_provisional = run.run_id, False
+        self.run_id, self.is_provisional, self.admission = run.run_id, False, run.admission
         self.job_start_s = self.now_s - run.elapsed_s
         for message in self._deferred_messages:
             self.send_to_coordinator(replace(message, run_id=run.run_id))

@@ -164,6 +164,8 @@ class WorkerState:
                 self._context.confirm_run(event)
                 for pool in self._pools:
                     pool.monitor.counters = StageCounters()
+            case control.AdmitWorker():
+                self._context.admission = event.admission
             case control.GrantLease():
                 self._lease_buffer.add_inputs(event.inputs)
             case control.GrantRewrite():

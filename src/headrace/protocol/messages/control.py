@@ -32,10 +32,12 @@ MAX_UNREQUESTED_ROW_SHARE, MAX_ROW_SHARE = 1 / 256, 1 / 8
 # probe:    it is isolated, and starts again if it fails in an executor that may be broken.
 # control:  it starts again like a probe. Its input is committed, so its output is discarded.
 # replay:   a control whose rows are written to a file, which is compared and never committed.
-# fresh_replay: a replay that must not run in an executor that has had a task.
-ControlRole = Literal["control", "replay", "fresh_replay"]
+# repeated_replay: a further run of a replay, which shows the columns that are random.
+# fresh_replay:    the same in new executors: see `AttemptOptions.renewed_worker_ids`.
+ControlRole = Literal["control", "replay", "repeated_replay", "fresh_replay"]
 AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", ControlRole]
 CONTROL_ROLES = frozenset(get_args(ControlRole))
+REPLAY_ROLES = CONTROL_ROLES - {"control"}
 # A control that is "empty" had no output rows, so it may not have reached the later stages.
 ControlResult = Literal["done", "empty", "lost"] | Failure | OutputFiles
 
@@ -61,6 +63,20 @@ class AttemptOptions(Struct, frozen=True, array_like=True):
     last_stage_index: int | None = None
     # Ascending row indexes. An async executor never overlaps calls from both sides of one.
     row_barriers: tuple[int, ...] = ()
+    # For a replay: it ends once the writer has this many of its first rows.
+    max_row_count: int | None = None
+    # For a fresh replay: the workers that replace their executors, once for each `renewal_id`.
+    renewed_worker_ids: tuple[str, ...] = ()
+    renewal_id: int = 0
+
+
+class Admission(Struct, frozen=True, array_like=True):
+    """The state of a worker's check. The worker keeps it for the run's next coordinator."""
+
+    # If false, the worker runs only replays and the write stage.
+    is_admitted: bool = True
+    # The stages that the check has omitted, because the worker had no share of their calls.
+    unchecked_indexes: frozenset[int] = frozenset()
 
 
 class Register(Struct, tag=True):
@@ -69,6 +85,7 @@ class Register(Struct, tag=True):
     spec: WorkerSpec
     run_id: str | None
     positions: BitMap
+    admission: Admission = Admission()
 
 
 class ReportIdle(Struct, tag=True):
@@ -206,6 +223,7 @@ class StartRun(RunMessage):
     schema: str | None
     elapsed_s: float
     job_id: str
+    admission: Admission = Admission()
 
     @property
     def is_provisional(self) -> bool:
@@ -213,6 +231,12 @@ class StartRun(RunMessage):
 
     def confirms_run(self, run: "StartRun") -> bool:
         return run.is_provisional and run.job_id == self.job_id
+
+
+class AdmitWorker(RunMessage):
+    """End the worker's check. It precedes the worker's first lease."""
+
+    admission: Admission
 
 
 class StopRun(RunMessage):
@@ -341,6 +365,7 @@ WorkerMessage = (
 # The messages that a run applies to its state.
 RunUpdate = (
     StartRun
+    | AdmitWorker
     | LeaveRun
     | AllowExit
     | StartControls

@@ -206,6 +206,8 @@ class EmitLog(_Message):
 class BundleWritten(_Message):
     bundle: Bundle
     attempt_ids: list[int]
+    # The bundle holds one replay and no other rows, and is never committed.
+    is_replay: bool = False
 
 
 class BundleReplaced(_Message):

@@ -76,6 +76,8 @@ class OutputFiles(Struct, frozen=True, tag=True, array_like=True):
 
     schema: str | None
     paths: tuple[str, ...]
+    # The input has further rows, which a replay with `max_row_count` has omitted.
+    is_prefix: bool = False
 
 
 class TypeCheck(Struct, frozen=True):

@@ -191,6 +191,8 @@ class Receiver:
         flow, stage_index = self._flow, pool.stage_index
         if self._context.is_draining and stage_index not in flow.converging_indexes:
             return 0
+        if not (self._context.admission.is_admitted or self._has_required_offer(stage_index)):
+            return 0
         if pool.is_throttled or (
             flow.has_overdue_request and stage_index < self._context.write_index
         ):
@@ -275,6 +277,8 @@ class Receiver:
         while offering and deficit_rows > 0 and room_bytes > 0:
             link = min(offering, key=rank_link)
             requests = link.received_requests[stage_index]
+            if not (self._context.admission.is_admitted or requests[0].is_required):
+                return  # Only its own check requires a worker that is not admitted.
             if (reply := self._answer_request(link, pool, requests[0])) is not None:
                 request = requests.popleft()
                 deficit_rows -= request.row_count

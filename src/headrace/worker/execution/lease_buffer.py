@@ -119,7 +119,8 @@ class LeaseBuffer:
         self.large_rows.cancel_request()
         self._request, self._unconfirmed_ids = None, set(self._attempt_ids.values())
         positions = BitMap([*self.unstarted, *self._attempt_ids]) | held_positions
-        context.send_to_coordinator(Register(context.spec, context.run_id, positions))
+        registration = Register(context.spec, context.run_id, positions, context.admission)
+        context.send_to_coordinator(registration)
 
     def add_inputs(self, records: list[InputRecord]) -> None:
         """Keep `records`, and return those beyond the memory that unstarted inputs may take."""
