@@ -35,7 +35,8 @@ from headrace.storage.failures import (
 from headrace.storage.store import open_store
 from headrace.storage.uri import normalize_uri, redact_text
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 4
+READABLE_FORMAT_VERSIONS = (2, FORMAT_VERSION)
 RENEWAL_INTERVAL_S = 1.5
 LEASE_TIMEOUT_S = 6.0
 OUTAGE_TIMEOUT_S = 600.0
@@ -232,7 +233,7 @@ class FencedState:
             index = msgspec.json.decode(self._read_object(path), type=_Index)
         except msgspec.DecodeError as error:
             raise self.build_read_error(path, str(error)) from None
-        if index.version != FORMAT_VERSION:
+        if index.version not in READABLE_FORMAT_VERSIONS:
             cause = f"its format version is {index.version}, not {FORMAT_VERSION}"
             raise self.build_read_error(path, cause)
         return index

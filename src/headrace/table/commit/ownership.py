@@ -50,7 +50,6 @@ from headrace.table.commit.records import (
     get_record_epoch,
 )
 from headrace.table.delta.actions import (
-    DECLARED_FORMAT_VERSION,
     FORMAT_VERSION,
     FORMAT_VERSION_PROPERTY,
     HAS_SCHEMA_PROPERTY,
@@ -346,8 +345,6 @@ class OwnedTable:
         if schema is not None:
             properties[HAS_SCHEMA_PROPERTY] = "true"
             new_metadata = replace(metadata, schema_string=schema)
-            if schema != metadata.schema_string and get_declaration(schema):
-                properties[FORMAT_VERSION_PROPERTY] = str(DECLARED_FORMAT_VERSION)
         action = build_properties_action(new_metadata, properties)
         return [] if action.meta_data == metadata else [action]
 

@@ -11,10 +11,8 @@ from msgspec.structs import replace
 
 from headrace.protocol.messages.outcome import DataFile
 
-FORMAT_VERSION = 2
-# Only a table with a declared schema has it, because earlier releases would ignore the declaration.
-DECLARED_FORMAT_VERSION = 3
-READABLE_FORMAT_VERSIONS = ("1", "2", "3")
+FORMAT_VERSION = 4
+READABLE_FORMAT_VERSIONS = ("1", "2", "3", "4")
 FORMAT_VERSION_PROPERTY = "headrace.formatVersion"
 HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
 
