@@ -215,10 +215,10 @@ def test_foreign_table_is_refused_unchanged(tmp_path):
 
 def test_newer_format_version_is_refused(tmp_path):
     start_job(tmp_path)
-    properties = {"headrace.formatVersion": "4"}
+    properties = {"headrace.formatVersion": "5"}
     DeltaTable(tmp_path).alter.set_table_properties(properties, raise_if_not_exists=False)
 
-    with pytest.raises(TableError, match=r"format version 4.*Upgrade"):
+    with pytest.raises(TableError, match=r"format version 5.*Upgrade"):
         open_committer(tmp_path)
 
 

@@ -139,19 +139,15 @@ def test_nested_stored_values_are_checked(arrow_type, valid_value, invalid_value
         check_stored_values(values, declared, "x")
 
 
-def test_declaration_and_format_version_3_are_committed_with_the_first_rows(tmp_path):
-    def get_format_version():
-        return open_delta_table(tmp_path).metadata().configuration["headrace.formatVersion"]
-
+def test_declaration_is_committed_with_the_first_rows(tmp_path):
     committer = start_job(tmp_path, declared_schema=declare_columns(x=VECTOR))
     commit_positions(committer, tmp_path, errors=[0])
-    assert (start_job(tmp_path).schema, get_format_version()) == (None, "2")
+    assert start_job(tmp_path).schema is None
 
     schema = declare_columns(value=pa.int64())
     commit_positions(start_job(tmp_path, declared_schema=schema), tmp_path, [1])
 
     assert get_declaration(start_job(tmp_path).schema) == get_declaration(schema)
-    assert get_format_version() == "3"
 
 
 def test_job_that_succeeds_without_rows_commits_its_declaration(tmp_path):

@@ -59,7 +59,7 @@ def test_table_resumes_verifies_and_then_notices_changed_inputs(table):
         status = cluster.client.submit(build_pipeline(TEXTS, table)).wait()
         assert (status.committed_count, status.skipped_count, status.changed_count) == (1, 5, 0)
         assert read_words(table) == "one two three four five six seven"
-        assert DeltaTable(table).metadata().configuration["headrace.formatVersion"] == "2"
+        assert DeltaTable(table).metadata().configuration["headrace.formatVersion"] == "4"
 
         texts = TEXTS | {"a": "bad", "d": "repaired"}
         assert cluster.client.submit(build_pipeline(texts, table)).wait().changed_count == 2
