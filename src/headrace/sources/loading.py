@@ -24,7 +24,7 @@ from headrace.sources.columns import (
 )
 from headrace.sources.delimited import BATCH_ROW_COUNT
 from headrace.sources.failures import translate_errors
-from headrace.sources.file_digests import FileDigests
+from headrace.sources.file_stamps import FileStamps
 from headrace.sources.listing import expand_pattern, list_files, map_files
 from headrace.sources.manifest_files import load_manifest_files
 from headrace.sources.parts import Part, read_footer, spool_batches
@@ -40,7 +40,7 @@ from headrace.sources.webdataset import KEY_COLUMN
 
 
 def load_parts(
-    source: SourceSpec, spool: Spool, table_uri: str | None, digests: FileDigests
+    source: SourceSpec, spool: Spool, table_uri: str | None, stamps: FileStamps
 ) -> list[Part]:
     """Return the parts of `source` in position order, using `spool` for copies and conversions."""
     match source:
@@ -55,13 +55,13 @@ def load_parts(
 
             return [load_results(source, spool)]
         case FileSource(pattern):
-            batches = _build_listing_batches(_list_inputs(pattern, digests))
+            batches = _build_listing_batches(_list_inputs(pattern, stamps))
             return [_build_part(pattern, batches, None, spool)]
         case WebDatasetSource(patterns):
             with translate_errors("the shards"):
                 uris = list(dict.fromkeys(chain.from_iterable(map(_list_shards, patterns))))
                 shard_ids = StoredShardIds(uris, table_uri)
-            batches = _index_shards(uris, shard_ids, digests)
+            batches = _index_shards(uris, shard_ids, stamps)
             part = _build_part("the shards", batches, "input_id", spool)
             return [replace(part, unproven_ids=shard_ids.list_unproven_ids())]
         case ItemSource(input_ids, uris, rows, versions):
@@ -82,13 +82,13 @@ def _build_part(
     return Part(name=name, file=file, row_groups=row_groups, keys=KeyColumns(id_column, "uri"))
 
 
-def _list_inputs(pattern: str, digests: FileDigests) -> Iterator[ListedFile]:
+def _list_inputs(pattern: str, stamps: FileStamps) -> Iterator[ListedFile]:
     def list_uris() -> Iterator[str]:
         return (file.uri for file in expand_pattern(pattern))
 
     for uri, size_bytes, version in expand_pattern(pattern):
-        yield ListedFile(uri, size_bytes, digests.refine_version(uri, version, list_uris))
-    digests.save_entries()
+        yield ListedFile(uri, size_bytes, stamps.refine_version(uri, version, list_uris))
+    stamps.save_entries()
 
 
 def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBatch]:
@@ -97,7 +97,7 @@ def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBat
 
 
 def _index_shards(
-    uris: list[str], shard_ids: StoredShardIds, digests: FileDigests
+    uris: list[str], shard_ids: StoredShardIds, stamps: FileStamps
 ) -> Iterator[pa.RecordBatch]:
     process_count = choose_process_count(len(uris))
     if process_count > 1 and all(map(is_local, uris)):
@@ -109,12 +109,12 @@ def _index_shards(
         if keys:
             uri = index["uri"][0]
             shard_id, version = shard_ids.identify_shard(uri, index[VERSION_COLUMN][0], keys)
-            index[VERSION_COLUMN] = [digests.refine_version(uri, version, uris.copy)] * len(keys)
+            index[VERSION_COLUMN] = [stamps.refine_version(uri, version, uris.copy)] * len(keys)
         # Keys are unique only within a shard.
         index = {"input_id": [f"{shard_id}/{key}" for key in keys], **index}
         yield pa.record_batch(index, schema=pa.schema(dict.fromkeys(index, pa.string())))
     shard_ids.check_changed_keys()
-    digests.save_entries()
+    stamps.save_entries()
 
 
 def _list_shards(pattern: str) -> list[str]:

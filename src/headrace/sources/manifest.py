@@ -18,10 +18,10 @@ from pyroaring import BitMap
 
 from headrace.digests import Digests
 from headrace.errors import ManifestError
-from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.job import InputRecord, OnChange
 from headrace.protocol.messages.source import ItemSource, SourceSpec
 from headrace.sources.blocks import Block
-from headrace.sources.file_digests import FileDigests
+from headrace.sources.file_stamps import FileStamps
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part
 from headrace.sources.shard_ids import check_unproven_id
@@ -50,16 +50,18 @@ def open_manifest(
     scratch_directory: Path,
     table_uri: str | None = None,
     *,
+    on_change: OnChange = "error",
     is_read_only: bool = False,
 ) -> "Manifest":
     """List, validate and count the inputs of `source`, or raise `ManifestError`.
 
     Args:
-        table_uri: The job's table. It stores the digests of local files, and may have
+        table_uri: The job's table. It stores the stamps of local files, and may have
             inputs under the ids of other URLs.
-        is_read_only: Take only ids from the table. The versions of local files then lack digests.
+        on_change: Decides whether many local files that have only a new stamp are changed.
+        is_read_only: Take only ids from the table. The versions of local files then lack suffixes.
     """
-    digests = FileDigests(None if is_read_only else table_uri)
+    stamps = FileStamps(None if is_read_only else table_uri, on_change)
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
         cleanup.callback(spool.close)
@@ -67,7 +69,7 @@ def open_manifest(
         has_uri_ids = isinstance(source, ItemSource) and source.has_uri_ids
         parts = [
             replace(part, url_ids=url_ids) if has_uri_ids or not part.keys.id else part
-            for part in load_parts(source, spool, table_uri, digests)
+            for part in load_parts(source, spool, table_uri, stamps)
         ]
         manifest = Manifest(parts, spool)
         if table_uri and not is_read_only and parts and parts[0].unproven_ids:

@@ -59,7 +59,9 @@ class RunStorage:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
             self._scratch_directory = Path(directory)
             with closing(TablePrefetch(spec.table_uri, stop)) as prefetch:
-                self.manifest = open_manifest(spec.source, self._scratch_directory, spec.table_uri)
+                self.manifest = open_manifest(
+                    spec.source, self._scratch_directory, spec.table_uri, on_change=spec.on_change
+                )
                 cleanup.enter_context(closing(self.manifest))
                 self._duplicates: BitMap | None = None
                 if self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT:
