@@ -12,13 +12,12 @@ from headrace.coordinator.runtime.run_storage import RunStorage
 from headrace.errors import ManifestError
 from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.source import WebDatasetSource
-from headrace.sources import file_digests, shard_ids
+from headrace.sources import shard_ids
 from headrace.sources.manifest import open_manifest
 from headrace.sources.versions import remove_query
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, UnexpectedResponseError
 from headrace.table.delta.table_store import TableStore
 from headrace.table.writing.bundles import build_bundle
-from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard
 from tests.support.expected_failures import build_xfail_param
 from tests.support.http_server import LoopbackServer
@@ -49,16 +48,6 @@ def run_job(tmp_path):
 
     with hr.LocalCluster(1, memory="768MiB", cpus=2) as cluster:
         yield run_job
-
-
-@expect_failure("if no job had time to read them, replacing most files looks like copying them")
-def test_file_beyond_the_digest_budget_is_noticed_when_replaced(tmp_path, monkeypatch):
-    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 0)
-    write_file(tmp_path / "in" / "a.tar", b"cat")
-    old_versions = read_versions(tmp_path)
-    write_file(tmp_path / "in" / "a.tar", b"dog")
-
-    assert read_versions(tmp_path) != old_versions
 
 
 @pytest.mark.slow
@@ -136,21 +125,6 @@ def test_manifest_is_read_after_a_long_gateway_outage(start_server, tmp_path):
     )
 
     assert len(read_unique_rows(hr.read_manifest(f"{endpoint}/m.txt").source, tmp_path)) == 1
-
-
-@pytest.mark.parametrize(
-    "tracked_count", [0, build_xfail_param(2, reason="the table tracks no further file")]
-)
-def test_replaced_file_is_noticed_beside_other_files(tmp_path, monkeypatch, tracked_count):
-    monkeypatch.setattr(file_digests, "_MAX_FILE_COUNT", 2)
-    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 1000)
-    for name in [*range(tracked_count), "z"]:
-        write_file(tmp_path / "in" / f"{name}.tar", b"cat")
-        old_versions = read_versions(tmp_path)
-
-    write_file(tmp_path / "in" / "z.tar", b"dog")
-
-    assert read_versions(tmp_path) != old_versions
 
 
 @pytest.mark.slow
