@@ -38,6 +38,30 @@ copy, the files with digests are read once more, or twice if others have none. T
 (3.0 and 3.4 s against 3.2 and 3.4 s, one run each), and take 48 bytes per file. A stage that links or `chmod`s its input can have it processed again,
 and with each job also the inputs that replay ran. An independent test found that samples took the time of later files' digests, so they have a limit of their own.
 
+## The redesign: a new stamp is a change
+
+The open cases above came from a guess: that many new change times are a copy. No rule separates a copy from a replacement without a
+digest, so the engine no longer decides it.
+
+| Option | Verdict |
+|---|---|
+| Size and time are the contract, as in rsync | Needs no state, but the archive above silently keeps a wrong row |
+| Every new inode or change time is a change, as in Git | Right, but a restore of 80 TB silently computes everything again |
+| The same unless a digest is equal, and a refusal above 100 files and 1% (chosen) | The limit only chooses between spending time and asking, so it cannot give a wrong row |
+
+`"keep"` records the new stamps only for such a mass change. Below the limit it still reprocesses, because it may have been passed for the pipeline.
+The samples, the majority rule and the limit of a million files are gone. The inode now counts for files without a digest too: swapping two
+directories keeps the change times of their files. A file system that renumbers inodes is then refused after each mount, and needs a manifest.
+
+Two more gaps showed while writing this. An entry was reset when the size or time changed, so a third file with the first size and time
+got the first version again, although the job in between may have committed nothing. Now each change gets a suffix from its stamp.
+And an error in reading or writing the entries was ignored, which turned the check off. It now fails the job.
+
+A table that has no stamp for a file, as one of an earlier release, takes the file as it finds it.
+
+Listing 100,000 files of 1 kB took 3.3 to 3.8 s, against 3.1 to 3.6 s before (four runs each, on a shared machine). With 10 million stored
+entries, loading and saving them took 2.2 s and 1.3 GB at the peak (one run).
+
 ## Tests
 
 `tests/sources/test_replaced_files.py`
