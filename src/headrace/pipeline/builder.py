@@ -25,6 +25,7 @@ from headrace.pipeline.stage import (
     validate_column_names,
     validate_count,
     validate_optional_count,
+    validate_variable_names,
 )
 from headrace.protocol.messages.job import JobSpec, OnChange, StageSpec
 from headrace.protocol.messages.source import FileSource, ResultSource, SourceSpec
@@ -54,6 +55,7 @@ class Pipeline:
     max_error_rate: float | None = None
     on_change: OnChange = "error"
     volatile_columns: tuple[str, ...] = ()
+    volatile_values: tuple[str, ...] = ()
     declared_schema: str | None = None
     # The classes of the objects in the rows of `from_items`.
     item_classes: frozenset[type] = frozenset()
@@ -255,6 +257,7 @@ class Pipeline:
         on_change: OnChange = "error",
         max_error_rate: float | None = None,
         volatile_columns: Iterable[str] = (),
+        volatile_values: Iterable[str] = (),
         schema: "pa.Schema | None" = None,
     ) -> Self:
         """Write the rows, with "input_id" and "row_index", to the Delta table at `uri`.
@@ -269,6 +272,8 @@ class Pipeline:
                 By default there is no limit, but a stage that fails for every input stops the job
                 without entries; 1 records them all the same.
             volatile_columns: Columns that may differ between runs of one pipeline, such as a date.
+            volatile_values: The names of variables, arguments and attributes that may differ
+                between jobs, such as a run's id or a cache. The fingerprint omits them.
             schema: The names and types of the columns, for this job and all later ones. An input
                 with a row that does not fit gets an error entry.
         """
@@ -287,6 +292,7 @@ class Pipeline:
             version=str(version),
             declared_schema=None if schema is None else _encode_schema(schema),
             volatile_columns=validate_column_names("volatile_columns", volatile_columns),
+            volatile_values=validate_variable_names(volatile_values),
             on_change=_validate_on_change(on_change),
             max_error_rate=None if max_error_rate is None else float(max_error_rate),
         )
@@ -306,6 +312,9 @@ class Pipeline:
             limit, retry_errors, priority: As for `Client.submit`.
             on_change: Overrides the option of `write_delta`.
         """
+        # It imports numpy, which a client that only watches jobs does not need.
+        from headrace.pipeline.fingerprint import compute_fingerprint
+
         if self.table_uri is None:
             raise ConfigurationError("the pipeline has no output: end it with .write_delta(uri)")
         if isinstance(priority, bool) or not isinstance(priority, Integral):
@@ -317,6 +326,7 @@ class Pipeline:
             structs.replace(
                 spec,
                 module_variables=packager.module_variables.get(spec.name, ()),
+                fingerprint=compute_fingerprint(stage, self.volatile_values),
                 torch_state=_read_torch_state(stage),
                 needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
             )
@@ -387,12 +397,15 @@ class Pipeline:
 
         A damaged or missing input is skipped with a warning. Any other exception propagates.
         """
+        from headrace.pipeline.fingerprint import ignore_stage_effects
         from headrace.pipeline.preview import take_rows
 
         row_count = validate_count("row_count", row_count)
         pinned = self._pin_snapshot()
         with record_stage_effects() as pickle_stage:
-            return take_rows(pinned.source, pinned._build_stage_specs(pickle_stage), row_count)
+            specs = pinned._build_stage_specs(pickle_stage)
+            with ignore_stage_effects(pinned.stages):
+                return take_rows(pinned.source, specs, row_count)
 
     def _pin_snapshot(self) -> Self:
         """Return a pipeline that reads the current version of its source, even after a restart."""
@@ -428,12 +441,9 @@ class Pipeline:
         return output_uri
 
     def _build_stage_specs(self, pickle_stage: Callable[[str, object], bytes]) -> list[StageSpec]:
-        # It imports numpy, which a client that only watches jobs does not need.
-        from headrace.pipeline.fingerprint import compute_fingerprint
-
         specs: list[StageSpec] = []
         for index, (name, stage) in enumerate(zip(self.stage_names, self.stages, strict=True)):
-            kind = "flat_map_groups" if stage.is_grouped else stage.kind
+            kind = stage.method_name
             # Before the first flat_map, an input has one row.
             is_expanded = any(earlier.kind == "flat_map" for earlier in specs)
             has_ordered_stage = any(later.is_stateful for later in self.stages[index + 1 :])
@@ -445,9 +455,6 @@ class Pipeline:
                 batch_size=stage.batch_size,
                 ragged_columns=stage.ragged_columns,
                 timeout_s=stage.timeout_s,
-                fingerprint=compute_fingerprint(
-                    kind, stage.factory, stage.root_directories, stage.caller_paths
-                ),
                 is_ordered=stage.is_stateful and is_expanded,
                 is_retried=is_expanded and kind in _RETRIED_KINDS and not stage.is_stateful,
                 is_grouped=stage.is_grouped,

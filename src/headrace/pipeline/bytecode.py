@@ -26,8 +26,8 @@ class Read(NamedTuple):
     # The scope and the name of each variable on the way: `config`, then `SIZES`.
     path: list[tuple[dict[str, Any], str]]
     value: Any
-    # The last variable, attribute or key: "small".
-    name: object
+    # The attributes and keys that lead from the last variable to `value`: "small".
+    selectors: list[Selector]
 
 
 def list_reads(function: FunctionType) -> Iterator[Read]:
@@ -35,21 +35,22 @@ def list_reads(function: FunctionType) -> Iterator[Read]:
     closure = get_closure(function)
     for name, is_global, selectors in _list_references(function.__code__):
         scope = function.__globals__ if is_global else closure
-        path, value = [(scope, name)], scope.get(name)
+        path, value, applied = [(scope, name)], scope.get(name), list[Selector]()
         for kind, key in selectors:
             if isinstance(value, ModuleType):
                 if is_library_module(value.__name__) or key not in vars(value):
                     break
                 path.append((vars(value), key))
-                value = vars(value)[key]
-            elif kind == "item" and type(value) is dict and key in value:
+                value, applied = vars(value)[key], []
+                continue
+            if kind == "item" and type(value) is dict and key in value:
                 value = value[key]
             elif kind == "attribute" and _is_data_attribute(value, key):
                 value = vars(value)[key]
             else:
                 break
-            name = key
-        yield Read(path, value, name)
+            applied.append((kind, key))
+        yield Read(path, value, applied)
 
 
 def get_closure(function: FunctionType) -> dict[str, Any]:

@@ -200,7 +200,10 @@ class Capture:
                         self._library_names.add(name)
         imported_names = list_imports(code, namespace.get("__package__") or "")
         # A module that the client has not imported may read those that it has.
-        files = dict(read_imported_files(imported_names, excluded_names=sys.modules))
+        files = {
+            source: list_imports(source.code, package)
+            for source, package in read_imported_files(imported_names, excluded_names=sys.modules)
+        }
         codes = [code, *(source.code for source in files)]
         names = set().union(*map(list_names, codes))
         if names & {"import_module", "__import__", "modules"}:

@@ -3,7 +3,6 @@
 import functools
 import importlib
 import logging
-import os
 import pickle
 import sys
 from collections.abc import Callable
@@ -68,30 +67,13 @@ def _load_script_definition(name: str) -> Any:
     if name not in _script_definitions:
         raise AttributeError(f"the script has no class or function named {name!r}")
     if _script_definitions[name] is None:
-        raise ConfigurationError(f"the script's {name!r} was not sent; refer to it in the stage")
+        raise ConfigurationError(
+            f"the script's {name!r} was not sent, because the stage does not refer to it. Name it "
+            f"in the stage's code, as in `_ = {name}`."
+        )
     if type(data := _script_definitions[name]) is bytes:
         _script_definitions[name] = pickle.loads(data)
     return _script_definitions[name]
-
-
-def load_with_environment(class_name: str, parts: list[bytes], digest: bytes) -> Any:
-    """Unpickle `parts`, of which every second one names an environment variable to insert."""
-    names = parts[1::2]
-    parts[1::2] = [os.environb.get(name, b"") for name in names]
-    if compute_short_digest(data := b"".join(parts)) != digest:
-        raise ConfigurationError(
-            f"the script's {class_name!r} holds the value of the environment variable "
-            f"{', '.join(sorted(set(map(os.fsdecode, names))))}, which was not sent; set it for "
-            "the workers, or refer to the class in the stage"
-        )
-    return pickle.loads(data)
-
-
-def compute_short_digest(data: bytes) -> bytes:
-    """Return a digest that is too short to identify a secret in `data`."""
-    import hashlib
-
-    return hashlib.sha256(data).digest()[:3]
 
 
 def restore_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:

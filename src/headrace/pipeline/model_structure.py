@@ -8,12 +8,12 @@ from headrace.pipeline.hashing import SCALAR_TYPES
 from headrace.pipeline.local_modules import is_library_class
 
 
-def describe_layers(model: Any, *, includes_mode: bool = True) -> list[Any]:
+def describe_layers(model: Any) -> list[Any]:
     """Return the class, options, mode and hooks of each layer of the torch module `model`."""
     return [
         [
             name,
-            includes_mode and layer.training,
+            layer.training,
             *_describe_layer(layer),
             _list_hooks(layer),
             vars(layer).get("forward"),

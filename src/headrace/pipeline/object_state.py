@@ -57,6 +57,12 @@ def describe_object(value: Any, *, include_internals: bool) -> list[Any]:
         return [value_type, attributes["__wrapped__"]]  # It adds a cache or a compiler.
     if isinstance(value, set | frozenset):
         return [value_type, set(value), attributes]
+    return describe_reduction(value, include_internals=include_internals)
+
+
+def describe_reduction(value: Any, *, include_internals: bool) -> list[Any]:
+    """Return what a pickle of `value` would hold, or only its type if it has no pickle."""
+    value_type = type(value)
     try:
         reducer = cloudpickle.Pickler.dispatch_table.get(value_type)
         reduction = reducer(value) if reducer else value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)

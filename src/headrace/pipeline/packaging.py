@@ -9,6 +9,7 @@ Code reaches an executor in one of three ways:
   notebook, a pytest module, a module loaded from a path, or one whose import is still running.
 """
 
+import ast
 import contextlib
 import inspect
 import io
@@ -32,13 +33,14 @@ from headrace.batch.class_state import register_programs
 from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import list_reads
 from headrace.pipeline.capture import Capture
-from headrace.pipeline.functions import compute_short_digest, load_with_environment, restore_script
+from headrace.pipeline.functions import restore_script
 from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.local_modules import is_library_class, is_library_module, list_local_sources
 from headrace.pipeline.module_state import Variable, load_program
 from headrace.pipeline.object_state import describe_class, get_engine_options
 from headrace.pipeline.pickler import CodePickler
 from headrace.pipeline.pinned_sources import load_with_sources
+from headrace.pipeline.source_file import find_definition
 from headrace.protocol.messages.job import SCRIPT_MODULE_NAMES, StageSpec, compute_name_checksum
 from headrace.units import MIB, format_size
 
@@ -48,15 +50,8 @@ MAX_SOURCE_BYTES = 64 * MIB
 _MAX_STAGE_BYTES = 200 * MIB
 # The limit for a class of the script that only a pickle file may refer to.
 _MAX_DEFINITION_BYTES = MIB
-# The names of functions that may load a pickle: `torch.load`, `read_pickle`, `from_pretrained`.
-_UNPICKLING_PATTERN = re.compile(
-    "(?<!down)(?<!up)(?<!pay)load|pickle|shelve|pretrained|restore", re.I
-)
 _THREAD_PATTERN = re.compile(r"Thread(Pool(Executor)?)?|imap(_unordered)?")
 _THREAD_BOUND_PATTERN = re.compile(r"sqlite3|SIGALRM|main_thread|sync_playwright")
-_SECRET_NAME_PATTERN = re.compile(b"KEY|TOKEN|SECRET|PASS|CREDENTIAL|AUTH", re.IGNORECASE)
-# A shorter value would occur in a pickle by chance.
-_MIN_SECRET_LENGTH = 8
 _IMPORT_PATTERN = re.compile(r"\bfrom[ \t]+([\w.]+)[ \t]+import\b|\bimport[ \t]+([\w., \t]+)")
 
 # For each variable that a stage changed in this process: its digest afterwards, and its old state.
@@ -212,8 +207,6 @@ class CodePackager:
 
         A class that the stage does not refer to is a pickle, which an executor loads on demand.
         """
-        names = [*capture.names, *map(_get_name, capture.definitions.values())]
-        may_unpickle = any(map(_UNPICKLING_PATTERN.search, names))
         namespaces = {
             function.__globals__.get("__name__"): function.__globals__
             for function in capture.definitions.values()
@@ -226,24 +219,18 @@ class CodePackager:
         for name, value in list(next(scripts, vars(sys.modules["__main__"])).items()):
             if isinstance(value, type | FunctionType) and value.__module__ in SCRIPT_MODULE_NAMES:
                 is_reached = id(value) in capture.definitions
-                definitions[name] = value if is_reached else self._pickle_class(value, may_unpickle)
+                definitions[name] = value if is_reached else self._pickle_class(value)
         return definitions
 
-    def _pickle_class(self, cls: object, may_unpickle: bool) -> bytes | None:
+    def _pickle_class(self, cls: object) -> bytes | None:
         """Pickle a class that the stage does not refer to, unless it may hold a secret."""
         if isinstance(cls, type) and cls not in self._class_pickles:
             with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
                 CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)  # It checks the size.
                 capture = Capture(cls, set(), _MAX_DEFINITION_BYTES)
-                variable_data = b"".join(item.data for item in capture.variables.values())
-                is_public = id(cls) in self._row_definitions or not _has_data(
-                    capture.definitions.values()
-                )
-                # A program holds the variables of modules compressed, so none can be removed.
-                if is_public or (may_unpickle and not _find_environment_values(variable_data)):
+                if id(cls) in self._row_definitions or not _has_data(capture.definitions.values()):
                     capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
-                    data = self._pickle_program(cls, capture, {})
-                    self._class_pickles[cls] = data if is_public else _remove_environment(cls, data)
+                    self._class_pickles[cls] = self._pickle_program(cls, capture, {})
         return self._class_pickles.get(cls)
 
 
@@ -293,10 +280,6 @@ def _report_pickling_error(stage_name: str) -> Iterator[None]:
         ) from error
 
 
-def _get_name(definition: object) -> str:
-    return str(getattr(definition, "__name__", ""))
-
-
 def _has_data(definitions: Iterable[object]) -> bool:
     """Return whether the user's code in `definitions` holds or reads more than code and numbers."""
     values: list[object] = []
@@ -304,6 +287,8 @@ def _has_data(definitions: Iterable[object]) -> bool:
         if isinstance(item, type) and not is_library_class(item):
             values += describe_class(item).values()
         elif type(item) is FunctionType and not is_library_module(item.__module__):
+            if _has_text(item):
+                return True
             values += [*(item.__defaults__ or ()), *(item.__kwdefaults__ or {}).values()]
             # The first variable of a read is pickled whole, unless it is a module.
             values += [scope.get(name) for read in list_reads(item) for scope, name in read.path]
@@ -311,29 +296,16 @@ def _has_data(definitions: Iterable[object]) -> bool:
     return not all(isinstance(v, harmless_types) or inspect.isroutine(v) for v in values)
 
 
-def _find_environment_values(data: bytes) -> dict[bytes, bytes]:
-    """Return the name of each environment variable that the pickle `data` has, by its value."""
-    # The user's name is a part of many paths, so most values count only as a whole string, which
-    # follows its length.
-    return {
-        value: name
-        for name, value in os.environb.items()
-        if len(value) >= _MIN_SECRET_LENGTH
-        and not value.startswith(b"/")
-        and (b"" if _SECRET_NAME_PATTERN.search(name) else bytes([len(value) % 256])) + value
-        in data
-    }
-
-
-def _remove_environment(cls: type, data: bytes) -> bytes:
-    """Return a pickle like `data` that takes environment values from the executor's environment."""
-    if not (names := _find_environment_values(data)):
-        return data
-    pattern = b"|".join(map(re.escape, sorted(names, key=len, reverse=True)))
-    parts = re.split(b"(%b)" % pattern, data)
-    parts[1::2] = [names[value] for value in parts[1::2]]
-    arguments = cls.__name__, parts, compute_short_digest(data)
-    return pickle.dumps(_DeferredCall(load_with_environment, arguments))
+def _has_text(function: FunctionType) -> bool:
+    """Return whether the code of `function` may have a string or bytes, other than a docstring."""
+    if not (definition := find_definition(function.__code__, is_exact=True)):
+        return True
+    nodes = list(ast.walk(definition))
+    docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
+    constants = (
+        node for node in nodes if isinstance(node, ast.Constant) and node not in docstrings
+    )
+    return any(isinstance(node.value, str | bytes) for node in constants)
 
 
 def _get_log_levels() -> Mapping[str, int]:

@@ -1,9 +1,7 @@
 """Values that differ between two runs of one program: random state, times and process ids."""
 
-import ast
 import contextlib
 import datetime
-import functools
 import os
 import random
 import re
@@ -21,24 +19,6 @@ _TIME_PATTERN = re.compile(
     r"(?:[.,_]?\d{3,9})?)?)?)?(?: ?(?:Z|UTC|(?P<offset>[+-]\d\d:?\d\d)))?"
 )
 _UNIX_TIME_PATTERN = re.compile(r"\d{10}(\.\d+)?")
-_PROCESS_FUNCTION_PATTERN = re.compile(
-    r"mk[ds]?temp|\w*Temporary\w+|uuid[147]|token_(bytes|hex|urlsafe)|urandom|getpid|getcwd|cwd"
-    r"|gethostname|cpu_count|(utc)?now|today|strftime|time(_ns)?|rand(om|int|range)|getrandbits"
-)
-
-
-@functools.lru_cache(maxsize=64)
-def list_process_variables(tree: ast.Module) -> set[str]:
-    """Return the variables of a module whose values depend on the process that imports it."""
-    names: set[str] = set()
-    for statement in tree.body:
-        nodes = list(ast.walk(statement)) if type(statement) in (ast.Assign, ast.AnnAssign) else []
-        variables = [node for node in nodes if isinstance(node, ast.Name)]
-        calls = [ast.unparse(n.func).rpartition(".")[2] for n in nodes if isinstance(n, ast.Call)]
-        is_derived = any(node.id in names for node in variables)
-        if is_derived or any(map(_PROCESS_FUNCTION_PATTERN.fullmatch, calls)):
-            names.update(node.id for node in variables if isinstance(node.ctx, ast.Store))
-    return names
 
 
 def is_process_value(value: object) -> bool:

@@ -30,7 +30,7 @@ class SourceFile:
         # The names in its `global` statements.
         self.global_names = {name for n in nodes if isinstance(n, ast.Global) for name in n.names}
 
-    def find_function(self, code: CodeType) -> Function | None:
+    def find_function(self, code: CodeType, is_exact: bool) -> Function | None:
         """Return the definition of `code`, or None if this text does not compile to it."""
         same_name_codes = [other for other in self._codes if other.co_qualname == code.co_qualname]
         if code not in same_name_codes:  # An edit may have moved it.
@@ -48,6 +48,9 @@ class SourceFile:
         if len(candidates) > 1:  # Lambdas on one line.
             starts = [(line, column) for line, _, column, end in code.co_positions() if end]
             candidates = [n for n in candidates if starts and all(_contains(n, s) for s in starts)]
+            for node in reversed(candidates) if is_exact else ():  # The innermost is the last.
+                if isinstance(node, ast.Lambda) and any(_contains(node.body, s) for s in starts):
+                    return node
         return candidates[0] if candidates else None
 
     def list_bound_names(self, class_names: Iterable[str]) -> set[str]:
@@ -78,8 +81,8 @@ def read_source_file(filename: str) -> SourceFile | None:
 
 def read_imported_files(
     module_names: Iterable[str], excluded_names: Container[str] = ()
-) -> Iterator[tuple[SourceFile, list[str]]]:
-    """Yield each local file that importing `module_names` may execute, with its own imports."""
+) -> Iterator[tuple[SourceFile, str]]:
+    """Yield each local file that importing `module_names` may execute, with its package."""
     pending_names, visited_paths = list(module_names), set()
     for name in pending_names:
         for module_name, path in find_local_files(name):
@@ -88,15 +91,20 @@ def read_imported_files(
             visited_paths.add(path)
             if source := read_source_file(str(path)):
                 package = module_name if path.stem == "__init__" else module_name.rpartition(".")[0]
-                imported_names = list_imports(source.code, package)
-                pending_names += set(imported_names).difference(pending_names)
-                yield source, imported_names
+                pending_names += [
+                    name for name in list_imports(source.code, package) if name not in pending_names
+                ]
+                yield source, package
 
 
-def find_definition(code: CodeType) -> Function | None:
-    """Return the source of `code`, even if its file has been edited since it was first read."""
+def find_definition(code: CodeType, *, is_exact: bool = False) -> Function | None:
+    """Return the source of `code`, even if its file has been edited since it was first read.
+
+    Without `is_exact`, a lambda gives the outermost lambda on its line, as stored digests require.
+    """
     sources = (read_source_file(code.co_filename), _first_sources.get(code.co_filename))
-    return next(filter(None, (source.find_function(code) for source in sources if source)), None)
+    nodes = (source.find_function(code, is_exact) for source in sources if source)
+    return next(filter(None, nodes), None)
 
 
 def find_root_directory(namespace: Mapping[str, Any]) -> str | None:
@@ -113,10 +121,11 @@ def find_root_directory(namespace: Mapping[str, Any]) -> str | None:
     return None if root == os.sep else root
 
 
-def describe_syntax(root: ast.AST) -> list[object]:
+def describe_syntax(root: ast.AST, *, is_portable: bool = False) -> list[object]:
     """Return `root` as a flat list, without positions, docstrings and annotations.
 
     The name, decorators and defaults of a `root` function are omitted: their results are objects.
+    Without `is_portable`, an import has the field that Python 3.15 adds, as stored digests require.
     """
     description: list[object] = []
     stack: list[object] = [root]
@@ -129,6 +138,8 @@ def describe_syntax(root: ast.AST) -> list[object]:
         ignored_fields = set(_IGNORED_FIELDS)
         if isinstance(node, ast.arg):
             ignored_fields.add("annotation")
+        elif is_portable and isinstance(node, ast.Import | ast.ImportFrom):
+            ignored_fields.add("is_lazy")
         elif isinstance(root, Function) and node in (root, root.args):
             ignored_fields |= {"name", "decorator_list", "defaults", "kw_defaults"}
         for field, value in ast.iter_fields(node):
@@ -167,5 +178,5 @@ def _has_effect(node: object) -> bool:
     return not (isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant))
 
 
-def _contains(node: Function, position: tuple[Any, Any]) -> bool:
+def _contains(node: Function | ast.expr, position: tuple[Any, Any]) -> bool:
     return (node.lineno, node.col_offset) <= position < (node.end_lineno, node.end_col_offset)

@@ -12,12 +12,12 @@ from typing import Any, TypedDict
 
 from headrace.errors import ConfigurationError
 from headrace.pipeline.functions import StageFactory
-from headrace.pipeline.local_modules import is_library_module
 from headrace.pipeline.source_file import find_root_directory
 from headrace.protocol.messages.job import DEFAULT_TIMEOUT_S, StageKind
 
 # Stage and resource names appear in `--stages A,B` and `--resource NAME=COUNT`.
 _NAME_PATTERN = re.compile(r"[\w.-]+")
+_VARIABLE_PATTERN = re.compile(r"\w+(\.\w+|\[.+])*")
 
 
 class ExecutionOptions(TypedDict, total=False):
@@ -71,8 +71,12 @@ class Stage:
     is_stateful: bool
     # The directories from which the calling code builds paths with `__file__`.
     root_directories: frozenset[str]
-    # The user's source files that have built it.
-    caller_paths: frozenset[str] = frozenset()
+    # The engine provides the function, which only its options determine.
+    is_built_in: bool
+
+    @property
+    def method_name(self) -> str:
+        return "flat_map_groups" if self.is_grouped else self.kind
 
 
 def build_stage(
@@ -130,19 +134,8 @@ def build_stage(
                 ),
             )
         ),
-        caller_paths=_list_caller_paths(),
+        is_built_in=default_name is not None,
     )
-
-
-def _list_caller_paths() -> frozenset[str]:
-    """Return the source files of the script and of the innermost calling code of the user."""
-    callers = [
-        (name, frame.f_code.co_filename)
-        for frame, _ in traceback.walk_stack(inspect.currentframe())
-        if not is_library_module(name := frame.f_globals.get("__name__"))
-    ]
-    scripts = [caller for caller in callers if caller[0] in ("__main__", "__pipeline__")]
-    return frozenset(path for _, path in callers[:1] + scripts)
 
 
 def assign_stage_names(stages: Sequence[Stage]) -> list[str]:
@@ -179,6 +172,17 @@ def validate_column_names(parameter: str, names: object) -> tuple[str, ...]:
         if all(isinstance(name, str) for name in column_names):
             return column_names
     raise ConfigurationError(f"{parameter} must be a list of column names, not {names!r}")
+
+
+def validate_variable_names(names: object) -> tuple[str, ...]:
+    """Return `volatile_values` as a tuple, or raise `ConfigurationError`."""
+    if isinstance(names, Iterable) and not isinstance(names, str):
+        paths = tuple(names)
+        if all(isinstance(path, str) and _VARIABLE_PATTERN.fullmatch(path) for path in paths):
+            return paths
+    raise ConfigurationError(
+        f"volatile_values must be a list of names, such as ['RUN_ID', 'args.limit'], not {names!r}"
+    )
 
 
 def validate_resources(resources: object) -> dict[str, int]:

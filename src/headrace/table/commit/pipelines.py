@@ -6,18 +6,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.errors import TableError
+from headrace.protocol.fingerprint_parts import ORDER_PREFIX, get_variable_name, list_changed_parts
 from headrace.protocol.messages.job import JobSpec, OnChange
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
-# Such a part only names a function whose code another part includes. Earlier releases stored none.
-_NAMING_PREFIX = "code of "
-# Such a part adds to the one that the rest of its name gives. Earlier releases stored none.
-_DETAIL_PREFIXES = ("names in ", "order of ", "structure of ")
-# The code decides which variables and functions are read, and releases list different ones.
-_OPTIONAL_PREFIXES = ("value ", _NAMING_PREFIX, *_DETAIL_PREFIXES)
 _ORDER_REMEDY = (
     " If the order of a dict varies between runs, as after group_by, build it with "
-    'dict(sorted(...)) and pass "keep" once.'
+    'dict(sorted(...)) and pass "replay" once.'
 )
 
 
@@ -56,28 +51,26 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
 
 
 def build_refusal(differences: list[str]) -> TableError:
-    has_order = any(" differs in order of " in difference for difference in differences)
     return TableError(
         "the table holds the output of another pipeline: "
         f"{'; '.join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])}. Pass "
         'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
         "change does not affect it or if an UPDATE has changed the stored values, or use another "
         "table URI. List columns that may differ between runs in write_delta(volatile_columns=...)."
-        f"{_ORDER_REMEDY if has_order else ''}"
+        f"{_describe_remedies(differences)}"
     )
 
 
-def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
-    """Return the parts of a stage that differ. A part may list alternatives, between spaces."""
-    parts = [
-        part
-        for part in sorted(old | new)
-        if set(old.get(part, "").split()).isdisjoint(new.get(part, "").split())
-        and ((part in old and part in new) or not part.startswith(_OPTIONAL_PREFIXES))
-    ]
-    details = {f"{prefix}{part}" for prefix in _DETAIL_PREFIXES for part in parts}
-    parts = [part for part in parts if part not in details]
-    return [] if all(part.startswith(_NAMING_PREFIX) for part in parts) else parts
+def _describe_remedies(differences: list[str]) -> str:
+    """Return the remedies for those of `differences` that name a variable."""
+    parts = [difference.partition("' differs in ")[2] for difference in differences]
+    names = list(dict.fromkeys(filter(None, map(get_variable_name, parts))))
+    value_remedy = (
+        " If such a value may differ between jobs, as a run's id or a cache does, pass "
+        f"write_delta(volatile_values={names[:_MAX_REPORTED_DIFFERENCE_COUNT]})."
+    )
+    has_order = any(part.startswith(ORDER_PREFIX) for part in parts)
+    return (value_remedy if names else "") + (_ORDER_REMEDY if has_order else "")
 
 
 def select_revision(
@@ -103,7 +96,6 @@ def select_revision(
         and not list_differences(item, pipeline)
         # If a later revision matches it too, their difference is in a part that it lacks.
         and all(list_differences(item, later) for later in pipelines[index + 1 :])
-        and (index == revision or _list_file_parts(pipeline) <= _list_file_parts(item))
     ]
     if on_change == "keep":
         kept_revisions = sorted({revision, *equal_revisions[-1:]})
@@ -124,19 +116,5 @@ def select_revision(
 
 
 def update_fingerprint(old: PipelineFingerprint, new: PipelineFingerprint) -> PipelineFingerprint:
-    """Return `new` with the `kept_revisions` of `old`, and the checksums that its client lacks."""
-    digests = new.digests and [dict(parts) for parts in new.digests]
-    if old.stages == new.stages and old.digests and digests and any(digests):
-        for index, part in sorted(_list_file_parts(old)):
-            digests[index].setdefault(part, old.digests[index][part])
-    return replace(new, digests=digests, kept_revisions=old.kept_revisions)
-
-
-def _list_file_parts(pipeline: PipelineFingerprint) -> set[tuple[int, str]]:
-    """Return the stage index and the part of each model file that has a checksum."""
-    return {
-        (index, part)
-        for index, parts in enumerate(pipeline.digests or [])
-        for part in parts
-        if part.startswith("value of file ")
-    }
+    """Return `new` with the `kept_revisions` of `old`."""
+    return replace(new, kept_revisions=old.kept_revisions)

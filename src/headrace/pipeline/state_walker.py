@@ -1,0 +1,374 @@
+"""Digests of the code that a user's stage reaches, and of the whole state of what it reads.
+
+Each variable, argument and attribute that the user can name is a part of its own, so that a refusal
+names it, and `volatile_values` omits it without changing another part.
+"""
+
+import ast
+import enum
+import functools
+import inspect
+import site
+import sys
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Iterable
+from types import FunctionType, MethodType, ModuleType
+from typing import Any, NamedTuple
+
+from headrace.pipeline.base_walker import ProgramHasher, compute_source_digests, is_instance_state
+from headrace.pipeline.bytecode import list_imports, list_names, list_reads
+from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
+from headrace.pipeline.functions import StageFactory
+from headrace.pipeline.imported_objects import MAX_MEMBER_COUNT
+from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
+from headrace.pipeline.module_state import has_settings
+from headrace.pipeline.name_uses import NameUses, find_uses
+from headrace.pipeline.object_state import (
+    describe_class,
+    describe_object,
+    describe_reduction,
+    get_library_name,
+)
+from headrace.pipeline.process_values import describe_seed, reduce_generator
+from headrace.pipeline.source_file import (
+    describe_syntax,
+    find_definition,
+    read_imported_files,
+    read_source_file,
+)
+from headrace.pipeline.stage import Stage
+from headrace.protocol.fingerprint_parts import ORDER_PREFIX, get_variable_name, is_volatile
+
+# What a library's objects hold that differs in each process. A gap here can only refuse a job.
+_PROCESS_ATTRIBUTES = {"transformers": ("_original_object_hash",)}
+_UNKNOWN_USES = NameUses()
+
+
+class PartKey(NamedTuple):
+    part: str
+    # The ids of the modules, classes and objects that hold the part's values.
+    owner_ids: tuple[int, ...]
+
+
+class _Entry(NamedTuple):
+    part: str
+    value: Any
+    # The module whose import has created `value`, unless the script has sent it.
+    module_name: str = ""
+    # The code only looks up keys in this dict, so its order has no effect.
+    is_lookup_table: bool = False
+
+
+def compute_state_digests(stage: Stage, volatile_names: Collection[str] = ()) -> dict[PartKey, str]:
+    """Return the digest of each part of `stage`, or none if it is built in."""
+    if stage.factory is None or stage.is_built_in:
+        return {}
+    # Tokenizers and sessions hold the paths of their files, which depend on the machine.
+    hub_directory = getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", "")
+    roots = filter(None, [*stage.root_directories, *site.getsitepackages(), hub_directory])
+    return _StateWalker(roots, volatile_names).walk_stage(stage.method_name, stage.factory)
+
+
+class _StateWalker(ProgramHasher):
+    def __init__(self, roots: Iterable[str], volatile_names: Collection[str] = ()) -> None:
+        super().__init__(roots)
+        self._volatile_names = volatile_names
+        self._pending: deque[_Entry] = deque()
+        self._entry = _Entry("", None)
+        # The values of each part, as their owner's id and their use. Owners are kept alive.
+        self._indexes: dict[str, dict[tuple[int, bool], int]] = defaultdict(dict)
+        self._owners: list[object] = []
+        self._docstrings: list[str] = []
+        self._reads_docstrings = False
+
+    def walk_stage(self, kind: str, factory: StageFactory) -> dict[PartKey, str]:
+        self.hash_value("kind", kind)
+        fn: Any = factory.fn
+        self._pending.append(_Entry("code", fn))
+        functions = (fn.__call__, fn.__init__) if isinstance(fn, type) else (fn, None)  # type: ignore[misc]
+        for part, function, skipped_count, args, kwargs in (
+            ("fn_", functions[0], 1 + isinstance(fn, type), factory.args, factory.kwargs),
+            (
+                "fn_constructor_",
+                functions[1],
+                1,
+                factory.constructor_args,
+                factory.constructor_kwargs,
+            ),
+        ):
+            if args or kwargs:
+                names = self._add_arguments(kwargs, function, skipped_count, args, kwargs)
+                self.hash_value(f"{part}args", names)
+        while self._pending:
+            self._entry = entry = self._pending.popleft()
+            self._record_process_value(entry.part, entry.value)
+            self.hash_value(entry.part, entry.value)
+        if self._reads_docstrings:
+            self.hash_value("docstrings", self._docstrings)
+        return {
+            PartKey(
+                part, tuple(key[0] for key in self._indexes[part.removeprefix(ORDER_PREFIX)])
+            ): d
+            for part, d in self.get_digests().items()
+        }
+
+    def _add_value(
+        self,
+        label: str,
+        owner: object,
+        value: Any,
+        uses: NameUses = _UNKNOWN_USES,
+        name: object = None,
+        category: str = "value",
+    ) -> list[object]:
+        """Add a part for `value`, which `owner` holds and which code with `uses` calls `name`.
+
+        Returns:
+            What the current part must include to identify `value` among others of its `label`.
+        """
+        if (attributes := _select_attributes(value, uses.list_attributes(name))) is not None:
+            is_module = isinstance(value, ModuleType)
+            if is_module:
+                self._add_root_directory(vars(value))
+            elif is_volatile(f"value {label}", self._volatile_names):
+                return []
+            owner, prefix = (vars(value), "") if is_module else (value, f"{label}.")
+            return [
+                reference
+                for key in attributes
+                for reference in self._add_value(prefix + key, owner, vars(value)[key], uses, key)
+            ]
+        is_code = isinstance(value, type | FunctionType) and value.__name__ == label
+        is_code = is_code and not is_library_module(value.__module__)
+        part = f"code of {label}" if is_code else f"{category} {label}"
+        is_lookup_table = type(value) in (dict, defaultdict, Counter) and uses.is_lookup_table(name)
+        if (key := (id(owner), is_lookup_table)) not in (indexes := self._indexes[part]):
+            indexes[key] = len(indexes)
+            self._owners.append(owner)
+            if is_lookup_table:  # The order of the original may count in another entry.
+                value = [type(value), getattr(value, "default_factory", None), dict(value)]
+            entry = _Entry(part, value, self._get_module_name(owner), is_lookup_table)
+            if is_code:  # It may show a root directory, to which the paths in values are relative.
+                self._pending.appendleft(entry)
+            elif not is_volatile(part, self._volatile_names):
+                self._pending.append(entry)
+        return [label, indexes[key]] if indexes[key] else []
+
+    def _get_module_name(self, owner: object) -> str:
+        if isinstance(owner, type | FunctionType):
+            return owner.__module__
+        module = find_local_module(owner) if type(owner) is dict else None
+        return module.__name__ if module else self._entry.module_name
+
+    def _add_arguments(
+        self, owner: object, function: Any, skipped_count: int, args: Any, kwargs: dict[str, Any]
+    ) -> list[object]:
+        """Add the arguments that follow `skipped_count` positional ones in a call of `function`."""
+        try:
+            parameters = list(inspect.signature(function, follow_wrapped=False).parameters.values())
+        except (TypeError, ValueError):  # A function of an extension may have no signature.
+            parameters = []
+        names = [p.name for p in parameters if p.kind <= p.POSITIONAL_OR_KEYWORD][skipped_count:]
+        names += [f"args[{index}]" for index in range(len(names), len(args))]
+        declared_names = {
+            p.name for p in parameters if p.kind not in (p.VAR_POSITIONAL, p.VAR_KEYWORD)
+        }
+        # A function with `**kwargs` can observe their order.
+        keywords = sorted(kwargs) if declared_names >= kwargs.keys() else list(kwargs)
+        definition = (
+            find_definition(function.__code__, is_exact=True)
+            if type(function) is FunctionType
+            else None
+        )
+        description: list[object] = [len(args), *keywords]
+        for name, value in [*zip(names, args, strict=False), *((k, kwargs[k]) for k in keywords)]:
+            uses = find_uses(definition if name in declared_names else None)
+            description += self._add_value(name, owner, value, uses, name, "argument")
+        return description
+
+    def _list_children(self, value: Any, *, is_sorted: bool) -> list[Any]:
+        children = super()._list_children(value, is_sorted=is_sorted)
+        is_lookup_table = self._entry.is_lookup_table and value is self._entry.value[2]
+        if type(value) is dict and len(value) > 1 and is_sorted and not is_lookup_table:
+            indexes = {id(key): index for index, key in enumerate(value)}
+            order = [indexes[id(key)] for key in children[1 : 1 + len(value)]]
+            self.hash_value(f"{ORDER_PREFIX}{self._entry.part}", tuple(order))
+        return children
+
+    def _describe_value(self, value: Any) -> list[Any]:
+        if description := super()._describe_value(value):
+            return description
+        if isinstance(value, type | FunctionType):
+            self._docstrings.append(inspect.cleandoc(str(value.__doc__)))
+            if isinstance(value, type):
+                return self._describe_class(value)
+            # The name of the stage's own function is compared as the name of the stage.
+            name = (
+                "" if self._entry.part == "code" and value is self._entry.value else value.__name__
+            )
+            return [name, *self._describe_function(value)]
+        if isinstance(value, ModuleType):
+            self._add_root_directory(variables := vars(value))
+            description = ["module", compute_source_digests([value.__name__], is_portable=True)]
+            for name in sorted(name for name in variables if not name.startswith("__")):
+                description += self._add_value(name, variables, variables[name])
+            return description
+        if type(value) is functools.partial:
+            arguments = self._add_arguments(value, value.func, 0, value.args, value.keywords)
+            return ["partial", value.func, *arguments]
+        if type(value) is CACHED_FUNCTION_TYPE:
+            description = ["cached function", value.__wrapped__]
+            if is_library_module(value.__module__):
+                return description
+            label = f"{value.__name__}.cache"
+            results = sorted(read_mutable_results(value).items(), key=lambda pair: repr(pair[0]))
+            return description + self._add_value(label, value, results)
+        if isinstance(value, enum.Enum):
+            attributes = {key: item for key, item in vars(value).items() if not key.endswith("_")}
+            return [type(value), value.name, value.value, attributes]
+        return self._describe_instance(value)
+
+    def _describe_instance(self, value: Any) -> list[Any]:
+        cls, library = type(value), get_library_name(type(value).__module__)
+        if (
+            not has_settings(value)
+            or library in ("weakref", "weakrefset")
+            or reduce_generator(value)
+        ):
+            return [cls]
+        # The pickle of a function that Numba has compiled holds a random id.
+        is_wrapper = "__wrapped__" in getattr(value, "__dict__", {}) and library != "numba"
+        if is_wrapper or describe_seed(value) is not None:
+            description = describe_reduction(value, include_internals=True)
+        else:
+            description = describe_object(value, include_internals=True)
+        if len(description) == 1:
+            # Its state cannot be read or sent, so each executor runs the code that creates it.
+            sources = compute_source_digests([self._entry.module_name], is_portable=True)
+            return [cls, getattr(value, "__wrapped__", None) if is_wrapper else None, sources]
+        ignored_names = _PROCESS_ATTRIBUTES.get(library, ())
+        for index, item in enumerate(description):
+            if is_instance_state(item, value):
+                attributes = {key: item[key] for key in item if key not in ignored_names}
+                description[index] = self._describe_attributes(value, attributes)
+        return description
+
+    def _describe_attributes(self, value: object, attributes: dict[str, Any]) -> object:
+        """Give a part to each attribute of a user's object that is the stage or in a variable."""
+        part, root = self._entry.part, self._entry.value
+        label = "self" if part == "code" else get_variable_name(part) or ""
+        libraries = {
+            get_library_name(b.__module__) for b in type(value).__mro__ if is_library_class(b)
+        }
+        if (
+            value is not (root.__self__ if type(root) is MethodType else root)
+            or not label.isidentifier()
+            or len(attributes) > MAX_MEMBER_COUNT
+            or (is_library_class(type(value)) and not _is_namespace(value))
+            or not libraries <= sys.stdlib_module_names
+        ):
+            return attributes
+        labels = {name: f"{label}.{name}" for name in attributes}
+        order = [
+            n for n in attributes if not is_volatile(f"value {labels[n]}", self._volatile_names)
+        ]
+        description = self._add_value(f"{label}.__dict__", value, order)
+        for name in sorted(attributes, key=str):
+            description += self._add_value(labels[name], value, attributes[name])
+        return description
+
+    def _describe_class(self, cls: type) -> list[Any]:
+        description = ["class", cls.__name__, cls.__bases__, type(cls)]
+        # pydantic converts and validates values by the annotations of its fields.
+        members = describe_class(cls) | {"__fields__": vars(cls).get("__pydantic_fields__")}
+        for name, member in sorted(members.items()):
+            is_data = not (name.startswith("__") or hasattr(type(member), "__get__"))
+            if is_data and not isinstance(member, enum.Enum if issubclass(cls, enum.Enum) else ()):
+                description += self._add_value(f"{cls.__name__}.{name}", cls, member)
+            else:
+                description += [name, member]
+        return description
+
+    def _describe_function(self, function: FunctionType) -> list[Any]:
+        code, namespace = function.__code__, function.__globals__
+        node, names = find_definition(code, is_exact=True), list_names(code)
+        uses, package = find_uses(node), namespace.get("__package__") or ""
+        self._reads_docstrings |= not names.isdisjoint(["__doc__", "getdoc"])
+        source = read_source_file(code.co_filename)
+        for name in list_imports(source.code, package) if source else ():
+            if name in sys.modules and not is_library_module(name):
+                self._add_root_directory(vars(sys.modules[name]))
+        self._add_root_directory(namespace)
+        description: list[Any] = [
+            describe_syntax(node, is_portable=True) if node else code,
+            sorted(item for item in vars(function).items() if not item[0].startswith("__")),
+        ]
+        parameters = reversed(code.co_varnames[: code.co_argcount])
+        defaults = dict(zip(parameters, reversed(function.__defaults__ or ()), strict=False))
+        for name, value in sorted((defaults | (function.__kwdefaults__ or {})).items()):
+            description += [name, *self._add_value(name, function, value, uses, name)]
+        reads = list(list_reads(function))
+        for path, value, selectors in reads:
+            scope, name = path[-1]
+            for module_namespace, _ in path[1:]:
+                self._add_root_directory(module_namespace)
+            if name in scope and name != "__name__":
+                label = name + "".join(
+                    f".{key}" if kind == "attribute" else f"[{key!r}]" for kind, key in selectors
+                )
+                owner = scope if len(path) > 1 or scope is namespace else function
+                last_name = selectors[-1][1] if selectors else name
+                description += self._add_value(label, owner, value, uses, last_name)
+        # The modules whose name, or the name of whose variable, the code may compute.
+        read_names, module_names = {read.path[0][1] for read in reads}, set[str]()
+        if read_names & {"eval", "exec", "globals"} or names >= {"modules", "__name__"}:
+            module_names.add(namespace.get("__name__", ""))
+        if node and (names & {"import_module", "__import__"} or names >= {"sys", "modules"}):
+            constants = [item.value for item in ast.walk(node) if isinstance(item, ast.Constant)]
+            module_names |= {v for v in constants + [r.value for r in reads] if type(v) is str}
+        imported_names = list_imports(code, package)
+        module_names.update(() if node else imported_names)
+        for module in filter(None, map(sys.modules.get, sorted(module_names))):
+            if find_local_module(vars(module)):
+                description += self._add_value(module.__name__, sys.modules, module)
+        imported_names += sorted(module_names)
+        description.append(compute_source_digests(imported_names, is_portable=True))
+        description += self._add_imports(node, package) if node else []
+        # A module that the client has not imported may read those that it has.
+        for source, source_package in read_imported_files(imported_names, sys.modules):
+            description += self._add_imports(source.tree, source_package)
+        return description
+
+    def _add_imports(self, root: ast.AST, package: str) -> list[object]:
+        """Add what the import statements in `root` bind from the loaded modules of the user."""
+        uses, description = find_uses(root), list[object]()
+        for node in ast.walk(root):
+            for alias in node.names if isinstance(node, ast.Import | ast.ImportFrom) else ():
+                key = "*" if isinstance(node, ast.Import) else alias.name
+                name = alias.asname or alias.name.partition(".")[0]
+                module_name = alias.name if alias.asname else name
+                if isinstance(node, ast.ImportFrom):
+                    parent = package.rsplit(".", node.level - 1)[0] if node.level else ""
+                    module_name = f"{parent}.{node.module or ''}".strip(".")
+                if not (module := sys.modules.get(module_name)) or is_library_module(module_name):
+                    continue
+                self._add_root_directory(variables := vars(module))
+                if key == "*":
+                    description += self._add_value(module_name, sys.modules, module, uses, name)
+                elif key in variables:
+                    description += self._add_value(key, variables, variables[key], uses, name)
+        return description
+
+
+def _is_namespace(value: object) -> bool:
+    return "Namespace" in type(value).__name__ and is_library_class(type(value))
+
+
+def _select_attributes(value: Any, names: list[str] | None) -> list[str] | None:
+    """Return those of `names` that a local module or namespace has, or None if all of it counts."""
+    is_local_module = isinstance(value, ModuleType) and not is_library_module(value.__name__)
+    if names is None or not (is_local_module or _is_namespace(value)):
+        return None
+    if "__getattr__" in vars(value) or any(hasattr(type(value), name) for name in names):
+        return None
+    return [name for name in names if name in vars(value)]

@@ -1,0 +1,60 @@
+"""The names of the parts of a stage's fingerprint, and how two fingerprints are compared."""
+
+import re
+from collections.abc import Iterable
+
+# The parts that cover the whole state of a stage. Format versions 2 and 3 stored only the others.
+STATE_PREFIX = "state of "
+# Such a part has no digest. It records a name in `write_delta(volatile_values=)`.
+VOLATILE_PREFIX = "volatile "
+# Such a part has the order of the dicts in the part that the rest of its name gives.
+ORDER_PREFIX = "order of "
+# The earlier releases list different ones of these for the same code.
+_OPTIONAL_PREFIXES = ("value ", "names in ", "structure of ", ORDER_PREFIX)
+_VARIABLE_PATTERN = re.compile(rf"(?:{ORDER_PREFIX})?(?:value|argument) (.+)")
+
+
+def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
+    """Return the parts of a stage that differ. A part may list alternatives, between spaces."""
+    old_names, new_names = (_select_parts(parts, VOLATILE_PREFIX).keys() for parts in (old, new))
+    volatile_names = old_names | new_names
+    old_state, new_state = (_select_parts(parts, STATE_PREFIX) for parts in (old, new))
+    if not (old_state and new_state):
+        ignored_prefixes = (STATE_PREFIX, VOLATILE_PREFIX, "code of ")
+        parts = {
+            part
+            for part in old | new
+            if not part.startswith(ignored_prefixes)
+            and ((part in old and part in new) or not part.startswith(_OPTIONAL_PREFIXES))
+        }
+    elif old_names == new_names:
+        old, new, parts = old_state, new_state, old_state.keys() | new_state.keys()
+    else:  # One of them omits a value, and with it the parts that only this value leads to.
+        old, new, parts = old_state, new_state, old_state.keys() & new_state.keys()
+        volatile_names.add("__dict__")
+    changed_parts = {
+        part
+        for part in parts
+        if set(old.get(part, "").split()).isdisjoint(new.get(part, "").split())
+        and not is_volatile(part, volatile_names)
+    }
+    return sorted(changed_parts - {f"{ORDER_PREFIX}{part}" for part in changed_parts})
+
+
+def get_variable_name(part: str) -> str | None:
+    """Return the entry of `volatile_values` that omits `part`, or None if `part` is code."""
+    return match[1] if (match := _VARIABLE_PATTERN.fullmatch(part)) else None
+
+
+def is_volatile(part: str, volatile_names: Iterable[str]) -> bool:
+    """Return whether the path of `part`, such as `args.limit`, contains one of the names."""
+    path = get_variable_name(part)
+    return path is not None and any(_normalize(name) in _normalize(path) for name in volatile_names)
+
+
+def _normalize(path: str) -> str:
+    return ".".join(["", *re.findall(r"\w+", path), ""])
+
+
+def _select_parts(parts: dict[str, str], prefix: str) -> dict[str, str]:
+    return {part[len(prefix) :]: value for part, value in parts.items() if part.startswith(prefix)}
