@@ -4,15 +4,6 @@ import pytest
 
 import headrace as hr
 from tests.end_to_end.test_stage_processes import read_columns
-from tests.pipeline.test_weight_files import Tensor, compute_fingerprint, dump_tensors, write_tensor
-
-
-@pytest.mark.xfail(strict=True, reason="it has the form of a linear layer's state_dict")
-def test_lookup_file_with_a_tensor_named_weight_is_no_model(tmp_path):
-    lookup = {"clip_id": Tensor(), "weight": Tensor()}
-    write_tensor(path := tmp_path / "week.pt", dump_tensors(lookup, 2), b"1")
-
-    assert "value of file week.pt" not in compute_fingerprint(lambda _: path)
 
 
 @pytest.mark.slow

@@ -17,7 +17,7 @@ import pytest
 
 import headrace as hr
 from headrace.pipeline.fingerprint import compute_digest
-from headrace.table.commit.pipelines import list_changed_parts
+from headrace.protocol.fingerprint_parts import list_changed_parts
 
 IMPORTS = """
 import abc, argparse, collections, contextlib, dataclasses, datetime, decimal, enum, functools
@@ -253,9 +253,20 @@ PROGRAMS = {
             return {'x': VALUE, 'is_late': time.time() + delay_s > START_S}
     """,
 }
+MODIFIED_NAMES = {
+    "caches": ["LOADED", "SQUARES", "seen"],
+    "closure_cache": ["cache"],
+    "instance_caches": [
+        *("Model.squares", "self.__dict__", "self.call_count", "self.offset", "self.weights")
+    ],
+    "seeded_generator": ["GENERATOR"],
+    # After a draw, its state no longer shows that it had no seed, so it is sent.
+    "volatile_values": ["JITTER"],
+}
 BUILD_CODE = """
-def get_fingerprint():
-    spec = hr.from_items([1]).map(stage).write_delta("table").build_job_spec(include_modules=False)
+rows = hr.from_items([{"n": 4}]).map(stage)
+def get_fingerprint(**options):
+    spec = rows.write_delta("table", **options).build_job_spec(include_modules=False)
     return spec.stages[0].fingerprint
 """
 PRINT_CODE = """
@@ -296,9 +307,13 @@ def test_process_directory_hash_seed_comments_and_launch_method_do_not_matter(tm
 
     old, new = run_programs(first, "script", "1", names), run_programs(second, "import", "2", names)
 
-    assert [
-        (name, part) for name in names for part in list_changed_parts(old[name], new[name])
-    ] == []
+    changes = {name: list_changed_parts(old[name], new[name]) for name in names}
+    assert {name: parts for name, parts in changes.items() if parts} == {
+        # These pass on or iterate a dict that has the order of a set.
+        "program_set": ["order of value INDEX"],
+        "program_iterated_dict_from_a_set": ["order of value WEIGHTS"],
+        "program_dict_from_a_set": ["order of value OFFSETS", "order of value WEIGHTS"],
+    }
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
@@ -308,17 +323,36 @@ def test_changed_value_changes_the_fingerprint(name, tmp_path):
         for value in (2, 3)
     )
 
-    assert first["get_fingerprint"]() != second["get_fingerprint"]()
+    assert list_changed_parts(first["get_fingerprint"](), second["get_fingerprint"]())
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
-def test_calling_the_stage_does_not_change_the_fingerprint(name, tmp_path):
+def test_call_of_the_stage_changes_only_the_values_that_it_modifies(name, tmp_path):
     program = runpy.run_path(str(write_program(tmp_path / "jobs", name, 2)))
-    expected_fingerprint, stage = program["get_fingerprint"](), program["stage"]
+    original, stage = program["get_fingerprint"](), program["stage"]
+    expected_names = MODIFIED_NAMES.get(name, [])
 
     (stage() if isinstance(stage, type) else stage)({"n": 4})
 
-    assert program["get_fingerprint"]() == expected_fingerprint
+    changes = list_changed_parts(original, program["get_fingerprint"]())
+    assert changes == [f"value {name}" for name in expected_names]
+    fingerprint = program["get_fingerprint"](volatile_values=expected_names)
+    assert list_changed_parts(original, fingerprint) == []
+
+
+@pytest.mark.parametrize("is_imported", [False, True], ids=["script", "module"])
+@pytest.mark.parametrize(
+    "name", [*MODIFIED_NAMES, "prefilled_cache", "cache_that_the_script_fills"]
+)
+def test_take_does_not_change_the_fingerprint(name, is_imported, tmp_path, write_module):
+    path = write_program(tmp_path, name, 2)
+    program = vars(importlib.import_module(path.stem)) if is_imported else runpy.run_path(str(path))
+    original = program["get_fingerprint"]()
+
+    for _ in range(2):
+        program["rows"].take(1)
+
+    assert list_changed_parts(original, program["get_fingerprint"]()) == []
 
 
 @pytest.mark.parametrize("value", [2, 30], ids=["moved", "changed"])
@@ -383,10 +417,15 @@ def test_changed_function_is_named():
     def build(resize):
         return get_fingerprint(hr.from_items([1]).map(lambda row: resize(row)))
 
-    assert list_changed_parts(build(lambda row: row), build(lambda row: {})) == [
-        "code",
-        "code of resize",
-    ]
+    def resize(row):
+        return row
+
+    first = build(resize)
+
+    def resize(row):
+        return {}
+
+    assert list_changed_parts(first, build(resize)) == ["code of resize"]
 
 
 def test_concurrent_threads_compute_the_same_fingerprint(tmp_path):
@@ -407,7 +446,7 @@ def test_part_names_say_what_differs():
         return get_fingerprint(hr.from_items([1]).map(stage, fn_kwargs={"label": label}))
 
     assert list_changed_parts(build(1, "a"), build(2, "a")) == ["value threshold"]
-    assert list_changed_parts(build(1, "a"), build(1, "b")) == ["fn_kwargs"]
+    assert list_changed_parts(build(1, "a"), build(1, "b")) == ["argument label"]
 
 
 @pytest.fixture
@@ -551,6 +590,10 @@ def test_digests_that_tables_store_never_change():
     )
 
     stages = pipeline.write_delta("table").build_job_spec().stages
-    expected_digest = "e332f7144f0d70a2a6b5e08fb6a17b5d"
+    fingerprints = [stage.fingerprint for stage in stages]
+    base_parts = [
+        {p: d for p, d in f.items() if not p.startswith("state of")} for f in fingerprints
+    ]
 
-    assert compute_digest([stage.fingerprint for stage in stages]) == expected_digest
+    assert compute_digest(base_parts) == "e332f7144f0d70a2a6b5e08fb6a17b5d"
+    assert compute_digest(fingerprints) == "e096227948911da703f2f241d4f777c7"

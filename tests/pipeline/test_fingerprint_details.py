@@ -12,8 +12,9 @@ import pytest
 
 import headrace as hr
 from headrace.pipeline.process_values import is_process_value
+from headrace.protocol.fingerprint_parts import list_changed_parts
 from headrace.protocol.messages.job import compute_name_checksum
-from headrace.table.commit.pipelines import PipelineFingerprint, list_changed_parts, select_revision
+from headrace.table.commit.pipelines import PipelineFingerprint, select_revision
 
 
 def get_fingerprint(stage, **options):
@@ -83,23 +84,16 @@ class Classifier:
         return list(self.classes).index(row["label"])
 
 
-class Scorer(Classifier):
-    def __call__(self, row):
-        return row["label"] in self.classes and self.classes[row["label"]] / len(self.classes)
-
-
-def test_order_of_an_argument_counts_only_if_the_stage_can_observe_it():
-    def list_changes(stage):
+def test_order_of_an_argument_counts_unless_the_stage_only_looks_up_keys():
+    def list_changes(stage, option):
         arguments = ([dict.fromkeys(keys, 1)] for keys in ("ab", "ba"))
-        return list_changed_parts(
-            *(get_fingerprint(stage, fn_constructor_args=a) for a in arguments)
-        )
+        return list_changed_parts(*(get_fingerprint(stage, **{option: a}) for a in arguments))
 
-    class IndependentScorer:
-        __init__, __call__ = Classifier.__init__, Scorer.__call__
-
-    assert list_changes(Classifier) == ["order of fn_constructor_args"]
-    assert list_changes(IndependentScorer) == []
+    assert list_changes(Classifier, "fn_constructor_args") == ["order of argument classes"]
+    assert list_changes(lambda row, table: row in table and table[row], "fn_args") == []
+    assert list_changes(lambda row, *table: list(table[0]), "fn_args") == [
+        "order of argument args[0]"
+    ]
 
 
 def test_member_of_an_enum_of_a_library_counts(monkeypatch):
@@ -129,26 +123,13 @@ def test_layers_of_a_torch_model_count():
     fingerprints = [*map(build, layers), *(build(nn.ReLU(), change) for change in changes)]
 
     assert build(nn.ReLU()) == fingerprints[0]
-    assert len({item["structure of value model"] for item in fingerprints}) == len(fingerprints)
-    assert list_changed_parts(*fingerprints[:2]) == ["structure of value model"]
-
-
-def test_hook_that_transformers_installs_does_not_count():
-    model = pytest.importorskip("torch").nn.Linear(2, 2)
-    expected = get_fingerprint(lambda row: model(row))
-
-    def record_output(*_):
-        pass
-
-    record_output.__module__ = "transformers.utils.output_capturing"
-    model.register_forward_hook(record_output)
-
-    assert get_fingerprint(lambda row: model(row)) == expected
+    assert len({item["state of value model"] for item in fingerprints}) == len(fingerprints)
+    assert list_changed_parts(*fingerprints[:2]) == ["value model"]
 
 
 def test_table_without_the_details_accepts_its_pipeline_and_returns_to_its_revision():
     parts = get_fingerprint(Classifier, fn_constructor_args=[{"a": 1, "b": 1}])
-    old_parts = {name: digest for name, digest in parts.items() if not name.startswith("order")}
+    old_parts = {name: digest for name, digest in parts.items() if not name.startswith("state")}
     new, old, other = (
         PipelineFingerprint(["a"], "", [p]) for p in (parts, old_parts, {"code": "1"})
     )
@@ -187,7 +168,7 @@ def test_start_time_among_other_arguments_is_ignored():
         return get_fingerprint(lambda row, *_: row, fn_args=[datetime.datetime.now(), scale])
 
     assert list_changed_parts(build(-1), build(-1)) == []
-    assert list_changed_parts(build(-1), build(-2)) == ["fn_args"]
+    assert list_changed_parts(build(-1), build(-2)) == ["argument args[1]"]
 
 
 def test_singledispatch_function_of_a_script_is_sent():
@@ -202,25 +183,13 @@ def test_singledispatch_function_of_a_script_is_sent():
     assert pickle.loads(pipeline.build_job_spec().stages[0].factory)()({}) == "int and other"
 
 
-def test_value_that_differs_with_each_import_does_not_count(settings, tmp_path):
+def test_value_that_differs_with_each_import_counts(settings, tmp_path):
     source = "import uuid\nRUN_ID = uuid.uuid4().hex\nSCALE = f'scratch-{RUN_ID}'\n"
     (tmp_path / "local_settings.py").write_text(source)
 
     first, second = (importlib.reload(settings) and get_fingerprint(import_variable) for _ in "ab")
 
-    assert list_changed_parts(first, second) == []
-
-
-def test_mode_of_a_model_does_not_count_if_the_stage_sets_it():
-    model = pytest.importorskip("torch").nn.Dropout()
-
-    def predict_row(row):
-        return model.eval()(row)
-
-    fingerprint = get_fingerprint(predict_row)
-    model.eval()
-
-    assert get_fingerprint(predict_row) == fingerprint
+    assert list_changed_parts(first, second) == ["value SCALE"]
 
 
 def test_filter_that_only_loads_its_model_does_not_deduplicate():

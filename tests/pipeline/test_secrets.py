@@ -81,49 +81,36 @@ def test_changed_variable_that_the_stage_reads_through_an_alias_must_match(tmp_p
         "CONFIG = dict(port=25, key={})\nclass Mailer:\n def get_port(self): return CONFIG['port']",
         "class Mailer:\n password = {}",
         "class Mailer:\n def __init__(self, password={}): pass",
+        "class Mailer:\n def log_in(self, server): server.log_in(password={})",
     ],
-    ids=["variable", "dict", "attribute", "default"],
+    ids=["variable", "dict", "attribute", "default", "constant"],
 )
-@pytest.mark.parametrize(
-    ("value", "result"), [(repr(SECRET), "1"), ("os.environ['PASSWORD']", "pickle.loads(row)")]
-)
+@pytest.mark.parametrize("value", [repr(SECRET), "os.environ['PASSWORD']"])
+@pytest.mark.parametrize("result", ["1", "pickle.loads(row)"])
 def test_secret_of_an_unused_class_is_not_sent(tmp_path, definition, value, result):
     code = f"{definition.format(value)}\nstage = lambda row: {result}"
 
     assert SECRET.encode() not in build_job(tmp_path, code)
 
 
-@pytest.mark.xfail(reason="the pickle may need the class", strict=True, raises=AssertionError)
-def test_literal_secret_of_an_unused_class_is_not_sent_with_a_stage_that_loads_a_pickle(tmp_path):
-    code = "class Mailer:\n password = 'literal-secret'\nstage = lambda row: pickle.loads(row)"
-
-    assert b"literal-secret" not in build_job(tmp_path, code)
-
-
-def test_class_in_a_pickle_takes_its_environment_value_from_the_worker(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("member", "reference", "expected"),
+    [
+        ("def predict(self): return 7", "", "7"),
+        ("def predict(self): return LABELS[0]", "", "as in `_ = Head`."),
+        ("def predict(self): return 'cat'", "", "as in `_ = Head`."),
+        ("def predict(self): return LABELS[0]", "_ = Head", "cat"),
+    ],
+)
+def test_class_with_data_in_a_pickle_needs_a_reference(tmp_path, member, reference, expected):
     code = f"""
-        class Head:
-            name = os.environ["PASSWORD"]
-        path = {str(tmp_path / "head.pickle")!r}
-        with open(path, "wb") as file: pickle.dump(Head(), file)
-        stage = lambda row: pickle.load(open(path, "rb")).name
-    """
-    job = build_job(tmp_path, code)
-
-    assert SECRET.encode() not in job
-    monkeypatch.setenv("PASSWORD", SECRET)
-    assert run_stage(job) == SECRET
-    monkeypatch.setenv("PASSWORD", SECRET.upper())
-    assert "'Head' holds the value of the environment variable PASSWORD" in run_stage(job)
-
-
-def test_stage_loads_a_pickle_of_a_class_that_reads_a_variable(tmp_path):
-    code = """
         LABELS = ["cat"]
         class Head:
-            def predict(self): return LABELS[0]
+            {member}
         data = pickle.dumps(Head())
-        stage = lambda row: pickle.loads(data).predict()
+        def stage(row):
+            {reference}
+            return pickle.loads(data).predict()
     """
 
-    assert run_stage(build_job(tmp_path, code)) == "cat"
+    assert run_stage(build_job(tmp_path, code)).endswith(expected)

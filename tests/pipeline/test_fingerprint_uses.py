@@ -5,7 +5,8 @@ import sys
 
 import pytest
 
-from headrace.table.commit.pipelines import build_refusal, list_changed_parts
+from headrace.protocol.fingerprint_parts import list_changed_parts
+from headrace.table.commit.pipelines import build_refusal
 from tests.pipeline.test_fingerprint_details import get_fingerprint
 
 
@@ -43,9 +44,17 @@ call_closure = create_closure(get_first)
 @pytest.mark.parametrize(
     ("statement", "is_counted"),
     [
-        ("get_total(TOTALS, row)", False),
-        ("get_total(key=row, totals=TOTALS)", False),
-        ("totals = TOTALS; get_total(totals, row)", False),
+        ("TOTALS[row], TOTALS.get(row), row in TOTALS, row not in TOTALS", False),
+        ("TOTALS[row] = 1", False),
+        ("TOTALS[row], row[TOTALS]", True),
+        ("TOTALS[row], TOTALS in row", True),
+        ("TOTALS[row], eval(row)", True),
+        ("TOTALS[row], [key for key in TOTALS]", True),
+        ("dict(**TOTALS)", True),
+        ("max(TOTALS.values())", True),
+        ("get_total(TOTALS, row)", True),
+        ("get_total(key=row, totals=TOTALS)", True),
+        ("totals = TOTALS; get_total(totals, row)", True),
         ("get_total(TOTALS, row), list(TOTALS)", True),
         ("get_first(TOTALS, row)", True),
         ("get_second(row, TOTALS)", True),
@@ -59,7 +68,7 @@ call_closure = create_closure(get_first)
         ("get_total(row, 1), (lambda get_total: get_total(TOTALS, 1))(get_first)", True),
     ],
 )
-def test_order_of_an_argument_counts_unless_the_callee_only_looks_up_keys(
+def test_order_of_a_dict_counts_unless_the_code_only_looks_up_keys(
     list_changes, statement, is_counted
 ):
     source = f"{HELPERS}def run_stage(row): {statement}\n"
@@ -100,7 +109,7 @@ def test_variable_counts_if_a_computed_name_can_reach_it(list_changes, expressio
         f"def run_stage(row): return {expression}\n"
     )
 
-    assert list_changes(source, "SCALE_SMALL", [-1, -2]) == ["value SCALE_SMALL (indirect)"]
+    assert list_changes(source, "SCALE_SMALL", [-1, -2]) == ["value SCALE_SMALL"]
 
 
 def test_refusal_for_the_order_of_a_dict_advises_sorting():
