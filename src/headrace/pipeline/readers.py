@@ -15,7 +15,9 @@ from headrace.protocol.messages.source import (
     ResultSource,
     WebDatasetSource,
 )
+from headrace.sources.shard_ids import get_parameter_name, list_parameters
 from headrace.sources.specs import build_item_source
+from headrace.sources.versions import is_http
 from headrace.sources.webdataset import load_sample
 from headrace.storage.uri import normalize_uri
 
@@ -80,9 +82,19 @@ def read_files(pattern: Uri) -> Pipeline:
     return Pipeline(FileSource(normalize_uri(pattern)))
 
 
-def read_webdataset(patterns: Uri | Iterable[Uri]) -> Pipeline:
-    """Start with one input per sample of the tar shards that `patterns` match."""
-    return Pipeline(WebDatasetSource(_normalize_uris(patterns))).map(load_sample)
+def read_webdataset(
+    patterns: Uri | Iterable[Uri], id_parameters: Iterable[str] | None = None
+) -> Pipeline:
+    """Start with one input per sample of the tar shards that `patterns` match.
+
+    Args:
+        id_parameters: The query parameters that select a shard, and "@" if the URL's user does.
+            HTTP URLs that differ only in others name one shard. By default, a job is refused if it
+            cannot tell whether a URL names a shard that the table has under another.
+    """
+    uris = _normalize_uris(patterns)
+    names = None if id_parameters is None else _validate_id_parameters(id_parameters, uris)
+    return Pipeline(WebDatasetSource(uris, names)).map(load_sample)
 
 
 def from_items(items: Iterable[Any], *, id_column: str | None = None) -> Pipeline:
@@ -134,3 +146,17 @@ def _normalize_uris(uris: Uri | Iterable[Uri]) -> list[str]:
     if not uri_list:
         raise ConfigurationError("expected at least one path or URI, got an empty list")
     return [normalize_uri(uri) for uri in uri_list]
+
+
+def _validate_id_parameters(id_parameters: object, uris: list[str]) -> tuple[str, ...]:
+    """Refuse a misspelled name, with which each shard of a path would replace the previous one."""
+    if isinstance(id_parameters, str) or not isinstance(id_parameters, Iterable):
+        raise ConfigurationError(f"id_parameters must be a list of names, not {id_parameters!r}")
+    names = tuple(id_parameters)
+    parameters = (text for uri in filter(is_http, uris) for text in list_parameters(uri))
+    url_names = sorted({get_parameter_name(text) for text in parameters})
+    if unknown_names := [name for name in names if name not in url_names]:
+        raise ConfigurationError(
+            f"id_parameters has {unknown_names}, but the URLs have only the parameters {url_names}"
+        )
+    return names

@@ -21,10 +21,8 @@ from headrace.errors import ManifestError
 from headrace.protocol.messages.job import InputRecord, OnChange
 from headrace.protocol.messages.source import ItemSource, SourceSpec
 from headrace.sources.blocks import Block
-from headrace.sources.file_stamps import FileStamps
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part
-from headrace.sources.shard_ids import check_unproven_id
 from headrace.sources.spool import Spool
 from headrace.sources.url_ids import UrlIds
 from headrace.sources.versions import is_local
@@ -61,7 +59,6 @@ def open_manifest(
         on_change: Decides whether many local files that have only a new stamp are changed.
         is_read_only: Take only ids from the table. The versions of local files then lack suffixes.
     """
-    stamps = FileStamps(None if is_read_only else table_uri, on_change)
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
         cleanup.callback(spool.close)
@@ -69,12 +66,9 @@ def open_manifest(
         has_uri_ids = isinstance(source, ItemSource) and source.has_uri_ids
         parts = [
             replace(part, url_ids=url_ids) if has_uri_ids or not part.keys.id else part
-            for part in load_parts(source, spool, table_uri, stamps)
+            for part in load_parts(source, spool, table_uri, on_change, is_read_only=is_read_only)
         ]
         manifest = Manifest(parts, spool)
-        if table_uri and not is_read_only and parts and parts[0].unproven_ids:
-            fingerprints = [manifest.fingerprint, manifest.version_2_fingerprint]
-            check_unproven_id(parts[0].unproven_ids[0], table_uri, fingerprints)
         cleanup.pop_all()
     return manifest
 
@@ -87,7 +81,6 @@ class Manifest:
     Attributes:
         fingerprint: Equal for two manifests only if each position means the same input, in the
             same version, in both.
-        version_2_fingerprint: What releases with that `FINGERPRINT_VERSION` stored for it.
         withdrawn_ids: As for `Part`.
     """
 
@@ -108,10 +101,8 @@ class Manifest:
         # ".." in a row follows a symbolic link to the manifest's directory, which may be changed.
         base_uris = sorted({part.base_uri for part in parts if part.base_uri})
         directories = [os.fsencode(os.path.realpath(uri)) for uri in filter(is_local, base_uris)]
-        self.fingerprint = _digest_json(
-            [FINGERPRINT_VERSION, self._part_starts, identity, directories]
-        )
-        self.version_2_fingerprint = _digest_json([2, self._part_starts, identity])
+        fields = [FINGERPRINT_VERSION, self._part_starts, identity, directories]
+        self.fingerprint = hashlib.sha256(msgspec.json.encode(fields)).hexdigest()
         self.withdrawn_ids = [input_id for part in parts for input_id in part.withdrawn_ids]
         self._is_closed = False
         self._lock = threading.Lock()
@@ -235,7 +226,3 @@ class Manifest:
                 yield start, Block(part, batch)
                 start += len(batch)
             group_index = 0
-
-
-def _digest_json(value: object) -> str:
-    return hashlib.sha256(msgspec.json.encode(value)).hexdigest()

@@ -89,7 +89,6 @@ class Part:
         partition: The columns that the file lacks because its directories name their values.
         withdrawn_ids: Inputs that the source no longer has, and whose outcomes the job deletes.
         url_ids: Converts the ids if they are the URIs by default.
-        unproven_ids: The result of `StoredShardIds.list_unproven_ids`.
     """
 
     name: str
@@ -103,7 +102,6 @@ class Part:
     partition: Partition = field(default_factory=dict)
     withdrawn_ids: list[str] = field(default_factory=list)
     url_ids: UrlIds | None = None
-    unproven_ids: list[str] = field(default_factory=list)
 
     def describe_row(self, row_index: int) -> str:
         row_number = row_index + 1 if self.row_numbers is None else self.row_numbers[row_index]
@@ -160,13 +158,25 @@ def read_footer(file: SpooledFile | ExternalFile) -> tuple[pa.Schema, list[RowGr
     return reader.schema_arrow, row_groups
 
 
-def spool_batches(spool: Spool, batches: Iterable[pa.RecordBatch]) -> SpooledFile:
+def build_spooled_part(
+    name: str, batches: Iterable[pa.RecordBatch], id_column: str | None, spool: Spool
+) -> Part:
+    """Return a part with the rows of `batches`, which have the column "uri"."""
+    with translate_errors(name):
+        file = spool_batches(spool, batches)
+        _, row_groups = read_footer(file)
+    return Part(name=name, file=file, row_groups=row_groups, keys=KeyColumns(id_column, "uri"))
+
+
+def spool_batches(
+    spool: Spool, batches: Iterable[pa.RecordBatch], compression: str = "lz4"
+) -> SpooledFile:
     """Store `batches`, which have one schema, as a Parquet file in `spool`."""
 
     def write_content(file: IO[bytes]) -> None:
         tables = group_batches(batches, BLOCK_BYTES)
         first_table = next(tables, pa.table({}))
-        options = {"use_dictionary": False, "write_statistics": False, "compression": "lz4"}
+        options = {"use_dictionary": False, "write_statistics": False, "compression": compression}
         with pq.ParquetWriter(file, first_table.schema, **options) as writer:
             for table in chain([first_table], tables):
                 writer.write_table(table, row_group_size=MAX_BLOCK_ROW_COUNT)

@@ -45,7 +45,7 @@ def index_in_subprocesses(paths: list[str], process_count: int) -> Iterator[Shar
             line = output.readline()
             if not line.endswith(b"\n"):
                 raise ManifestError(f"the process that was indexing {path} exited")
-            result = msgspec.json.decode(line)
+            result = msgspec.json.decode(line, type=ShardIndex | str)
             if isinstance(result, str):
                 raise ManifestError(result)
             yield result

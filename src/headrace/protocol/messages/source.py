@@ -81,6 +81,8 @@ class WebDatasetSource(Struct, frozen=True, tag=True):
     """Every sample in the tar shards that the absolute `patterns` match."""
 
     patterns: list[str]
+    # The query parameters that select a shard at its path, or None if any may.
+    id_parameters: tuple[str, ...] | None = None
 
 
 class ItemSource(Struct, frozen=True, tag=True):
