@@ -123,7 +123,9 @@ def test_executor_and_client_modules_import_no_heavy_library():
 
 
 def test_subprocesses_keep_shard_order_and_report_errors(tmp_path, monkeypatch):
-    monkeypatch.setattr("headrace.sources.loading.choose_process_count", lambda shard_count: 2)
+    monkeypatch.setattr(
+        "headrace.sources.shard_loading.choose_process_count", lambda shard_count: 2
+    )
     for index in range(5):
         members = {f"{key}.cls": bytes([index]) for key in range(index)}
         (tmp_path / f"{index}.tar").write_bytes(build_shard(members))
