@@ -55,6 +55,33 @@ An id of an earlier release has neither its query nor a digest, so the same hold
 
 One pass over the table's index per job that has such URLs, or two if it has ids to inherit. Each job downloads a shard with opaque parameters and no validator once more.
 
+## The redesign: record the URL, and refuse what is open
+
+Since the open cases cannot be decided, the engine no longer tries. The rules for ids stay, but only to keep credentials out of them.
+`_headrace/shards.json` has digests of each shard's parameters and of its whole content, and `shard_registry.py` compares those.
+
+| Option | Verdict |
+|---|---|
+| Require `id_parameters` for every URL with a query | Sound, but it refuses `?download=true` in a job that is never repeated |
+| Put every parameter but a cloud's signature into the id, and keep no record | One digest of several opaque parameters cannot be reduced to the one that the user names later. It also changes stored ids |
+| Keep the ids, and put the content's digest into the version | The table cannot tell that `?token=` has changed, so week 2 still replaces week 1 |
+| A record per shard, with a digest per parameter (chosen) | Ids are only labels, and `id_parameters` applies to shards that were stored without it |
+
+The first design refused any new URL at a known path. But if the new shard has none of the stored keys, both answers give the same rows, since
+a sample that leaves its shard keeps its outcome anyway. So only a shared key is refused, and a weekly `?shard=N` with unique keys needs no option.
+
+An id of an earlier release has no record. Taking it over for equal keys, size and ETag was the guess that lost rows, because nginx derives an ETag from size
+and time. It is now taken over if it shows the whole query, if `id_parameters` says so, or if the listed shards reproduce the fingerprint of the table's last
+manifest, which covers the URLs. `released_shards.py` computes that fingerprint as each earlier format did. It covers the bytes of a Parquet file, so
+another release of pyarrow may give the refusal instead. Tables that each of the four releases wrote from five kinds of URL, with and without a validator,
+finished or stopped after three samples, resumed with no sample stored twice (20 combinations, run by hand).
+
+Wrong guess: that an id is fully explained once one shard has taken it over. Earlier releases gave one id to all queries, so week 1 would have been stored again
+after week 2 took the id. An id with further samples therefore stays without a URL too.
+
+The code did not shrink, as had been expected: the inheritance went, but the records and the proof for earlier tables are larger. The digest is computed in the pass that reads
+the headers, so it costs a download only for shards with large members. `id_parameters` does not save it: an ETag applies to one URL.
+
 ## Tests
 
-`tests/sources/test_shard_ids.py`, and the open cases in `tests/known_issues/test_storage.py`
+`tests/sources/test_shard_ids.py`, `tests/sources/test_shard_registry.py`
