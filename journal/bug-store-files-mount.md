@@ -31,3 +31,11 @@ stores files in a directory needs access to the table.
 ## Tests
 
 `tests/pipeline/test_store_files_faults.py`
+
+## Workers no longer create the directory
+
+The waits of 2 s and 8 s guessed which worker had the mount, and a first job whose only worker lacked it still committed rows that named missing objects.
+Now only the client of a local cluster creates the directory, since it shares every file system with its workers. That answers the objection above. If the
+directory is itself an unused mount point, it exists. So a worker whose root file system is not the client's does not put the first marker on that file system.
+A marker from the coordinator was the runner-up, but the coordinator would need the mount. The cost is one `mkdir` on a cluster. An unused mount point on another
+local file system of the only worker is still taken for the mount.

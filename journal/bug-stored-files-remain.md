@@ -1,4 +1,4 @@
-# Objects of `store_files` outlive their input (open)
+# Objects of `store_files` outlive their input
 
 **Found by** a review of the documents. After `delete` and `vacuum`, an input's thumbnails remain.
 
@@ -12,3 +12,26 @@ because a reader writes nothing and may have no right to. A directory per table,
 Only the user knows all the tables that name an object, so the removal stays with the user: a leftover object can be deleted later, and a lost one cannot be restored.
 
 **Test.** `test_deletion_removes_the_stored_files_of_an_input` in `tests/known_issues/test_storage.py`, expected to fail.
+
+## Fixed by giving each object an owner
+
+The attempt asked which tables name an object, which cannot be known. A contract can: an object belongs to one input of one table, like its rows, and a derived
+table must follow a deletion within the retention, like a shallow clone in Delta. So the name is now `ROOT/OWNER/INPUT/SHA256.ext`. A deletion lists its ids in
+`_headrace/files/deletions/` before its commit, and `vacuum` erases the directories of those that still have no outcome.
+
+The hard part is an input that is processed again while a vacuum runs. Its put finds the old object, and the vacuum then deletes it.
+
+| Option | Verdict |
+|---|---|
+| Erase only objects older than the deletion, while no job is unfinished | A vacuum that pauses after that check still deletes an object that a new row names |
+| Overwrite in place of put-if-absent | The same: no store deletes conditionally on every cloud |
+| A directory per job | Sound, and works during a job. But every replay and every reprocessed input would store its objects again |
+| A generation that each deletion raises | Needs the generation in the commit, and constant across a job's restarts |
+| **A generation that the vacuum raises before it checks for an unfinished job (chosen)** | A job either is seen by the check or sees the generation. It needs no clock, and names change only after an erasure |
+
+OWNER is recorded per table URI. So a copy stores its objects apart and cannot erase the original's. A moved table looks like a copy, and its vacuum
+names the directories that remain. Replay compares two names without their owner, input and generation, so tables of earlier releases and copies pass.
+
+**Cost.** Equal bytes of two inputs are stored twice. A directory per input, and three reads of the table per executor.
+
+**Tests.** `tests/end_to_end/test_stored_file_deletion.py`.

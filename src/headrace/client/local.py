@@ -14,12 +14,14 @@ from typing import Literal, Self
 
 from headrace.client import machine
 from headrace.client.client import Client
+from headrace.client.job import Job
 from headrace.client.process import NodeProcess, stop_processes
-from headrace.errors import ConfigurationError, JobFailedError
+from headrace.errors import ConfigurationError, JobFailedError, StorageError
 from headrace.pipeline.stage import validate_count, validate_resources
-from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.job import JobSpec, StageSpec
 from headrace.protocol.transport.address import DEFAULT_HOST, format_address, parse_address
 from headrace.protocol.transport.security import TOKEN_VARIABLE
+from headrace.storage.backends.local import create_directory
 from headrace.units import parse_size
 
 logger = logging.getLogger(__name__)
@@ -89,7 +91,7 @@ class LocalCluster:
             host, port = parse_address(listen)
             port = cleanup.enter_context(_reserve_port(host, port)).getsockname()[1]
             self.address = format_address(_WILDCARD_TO_LOOPBACK.get(host, host), port)
-            self.client = Client(
+            self.client: Client = _LocalClient(
                 self.address, token=self.token, use_tls=use_tls, health_check=self.check_health
             )
             commands = [["coordinator", f"--listen={format_address(host, port)}"]]
@@ -131,6 +133,18 @@ class LocalCluster:
         """Stop all processes without waiting for jobs. Committed output stays."""
         self._cleanup.close()
         self._processes = []
+
+
+class _LocalClient(Client):
+    """It shares its file systems with all workers, so a directory that it creates is theirs."""
+
+    def submit_spec(self, spec: JobSpec) -> Job:
+        for path in filter(None, (stage.output_directory for stage in spec.stages)):
+            try:
+                create_directory(path)
+            except StorageError as error:
+                raise ConfigurationError(f"store_files cannot use its directory: {error}") from None
+        return super().submit_spec(spec)
 
 
 def compute_required_resources(

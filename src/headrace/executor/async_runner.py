@@ -24,6 +24,7 @@ import uvloop
 from headrace.batch.columns import Row
 from headrace.batch.sequence import extend_path
 from headrace.executor.context import ExecutorContext
+from headrace.executor.current_input import Job, current_input
 from headrace.executor.isolation import copy_reusable_values, isolate_row
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import create_child
@@ -153,6 +154,9 @@ class AsyncRunner:
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
         (self._stage,) = context.config.stages
+        self._job = Job(
+            context.config.job_id, context.config.table_uri, self._stage.client_file_system
+        )
         self._output = SegmentWriter(context, is_stage_thread=False)
         self._limit = self._stage.max_concurrency or _DEFAULT_CONCURRENCY
         self._unconfirmed_limits: deque[int] = deque()
@@ -260,6 +264,7 @@ class AsyncRunner:
                 context.status.set_row_key(call.row_key)
                 context.status.set_exact_row_key(0)
                 context.status.set_row_index(None)
+            current_input.set((self._job, segment.input_id))
             call.future = self._loop.create_task(coroutine)
             call.future.add_done_callback(partial(self._end_call, call))
             self._calls.add(call)

@@ -24,7 +24,6 @@ from headrace.memory.pages import release_library_pages
 from headrace.protocol.messages.executor import ExecutorFault, Ready
 from headrace.storage.store import set_input_mounts
 from headrace.storage.uri import is_object_store
-from headrace.table.writing.shared_directory import set_current_job
 
 # Every executor waits for the supervisor, so the supervisor must not wait for a core.
 _NICENESS = 5
@@ -41,7 +40,6 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     context = ExecutorContext(channel, arena)
     sys.path.insert(0, context.config.module_directory)
     set_input_mounts(context.mounts)
-    set_current_job(context.config.table_uri, context.config.job_id)
     capture_output(context)
     set_process_option(PR_SET_NAME, f"hr:{context.config.stages[0].name}".encode(errors="replace"))
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)

@@ -32,6 +32,7 @@ from headrace.protocol.messages.source import FileSource, ResultSource, SourceSp
 from headrace.protocol.messages.status import JobStatus
 from headrace.sources.listing import matches_pattern
 from headrace.sources.specs import pin_source, require_uri_column
+from headrace.storage.mounts import identify_root_file_system
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
 if TYPE_CHECKING:
@@ -242,7 +243,8 @@ class Pipeline:
     ) -> Self:
         """Store the bytes in `column` as an object under `uri`, and replace them with its URI.
 
-        The object's name is the SHA-256 of its content, followed by `suffix`. None stays None.
+        The object's name is the SHA-256 of its content, followed by `suffix`, in a directory for
+        the table and the input. None stays None.
         An upload waits through any outage, whatever `timeout_s` is.
         """
         storer = FileStorer(column, self._normalize_output_uri(uri, f"0{suffix}"), suffix)
@@ -465,6 +467,8 @@ class Pipeline:
                 fresh_column=_get_fresh_column(stage),
                 feeds_writer=self.table_uri is not None and index == len(self.stages) - 2,
                 max_concurrency=stage.max_concurrency,
+                output_directory=(directory := _get_output_directory(stage)),
+                client_file_system=directory and identify_root_file_system(),
             )
             specs.append(spec)
         return specs
@@ -494,6 +498,11 @@ def _read_torch_state(stage: Stage) -> bytes:
     # Without a seed, torch draws 64 bits from the operating system.
     is_seeded = torch and not 2**48 <= torch.initial_seed() < 2**64 - 2**48
     return bytes(torch.get_rng_state().tolist()) if torch and is_seeded else b""
+
+
+def _get_output_directory(stage: Stage) -> str:
+    storer = stage.factory.fn if stage.factory else None
+    return storer.root_uri if isinstance(storer, FileStorer) and storer.root_uri[0] == "/" else ""
 
 
 def _can_split(stage: Stage) -> bool:

@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from headrace.errors import ConfigurationError, StageOutputError, StorageError
+from headrace.executor.current_input import Job, current_input
 from headrace.pipeline.functions import Row
 from headrace.storage.failures import (
     Backoff,
@@ -17,14 +18,22 @@ from headrace.storage.failures import (
 )
 from headrace.storage.store import Store, open_store
 from headrace.storage.threads import SmallStackPool
-from headrace.table.writing.shared_directory import SharedDirectory, open_shared_directory
+from headrace.table.commit.job_marker import MarkerCheck
+from headrace.table.delta.table_store import TableStore
+from headrace.table.writing.shared_directory import SharedDirectory
+from headrace.table.writing.stored_files import (
+    Owner,
+    build_input_directory,
+    read_generation,
+    register_owner,
+)
 
 # No input can delay a write, so an upload waits through an outage of any length.
 UPLOAD_TIMEOUT_S = 1e9
 
 _MAX_UPLOAD_COUNT = 64
 
-_directory_lock = threading.Lock()
+_destination_lock = threading.Lock()
 
 
 @dataclass
@@ -62,7 +71,9 @@ class FileStorer:
             )
         data, backoff = bytes(data), Backoff()
         while True:
-            upload = asyncio.wrap_future(self._pool.submit(self._store_object, data))
+            upload = asyncio.wrap_future(
+                self._pool.submit(self._store_object, data, current_input.get())
+            )
             try:
                 return row | {self.column: f"{self.root_uri}/{await asyncio.shield(upload)}"}
             except asyncio.CancelledError:
@@ -84,20 +95,29 @@ class FileStorer:
     def _store(self) -> Store:
         return open_store(self.root_uri)
 
-    def _store_object(self, data: bytes) -> str:
-        name = hashlib.sha256(data).hexdigest() + self.suffix
-        with _directory_lock:
-            directory = _open_directory(self.root_uri)
+    def _store_object(self, data: bytes, job_input: tuple[Job, str] | None) -> str:
+        path, directory = hashlib.sha256(data).hexdigest() + self.suffix, None
+        if job_input:
+            job, input_id = job_input
+            with _destination_lock:
+                directory, owner, generation = _open_destination(self.root_uri, job)
+            path = f"{build_input_directory(owner, input_id, generation)}/{path}"
         if directory:
             directory.check_marker()
         with suppress(ObjectExistsError):  # A put is atomic, so that object has this content.
-            self._store.put_if_absent(name, data)
+            self._store.put_if_absent(path, data)
         if directory:  # The mount may have been absent during the put.
             directory.check_marker()
-            self._store.stat(name)
-        return name
+            self._store.stat(path)
+        return path
 
 
 @functools.cache
-def _open_directory(uri: str) -> SharedDirectory | None:
-    return open_shared_directory(uri) if uri.startswith("/") else None
+def _open_destination(root_uri: str, job: Job) -> tuple[SharedDirectory | None, Owner, int]:
+    """Return the root if it is a directory, the table's part of it, and the generation."""
+    table = TableStore(job.table_uri)
+    MarkerCheck(table, job.job_id).verify_table()
+    directory = SharedDirectory(root_uri, table) if root_uri.startswith("/") else None
+    if directory:
+        directory.create_marker(job.client_file_system)
+    return directory, register_owner(table, root_uri), read_generation(table)

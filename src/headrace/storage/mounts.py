@@ -82,3 +82,8 @@ def _read_file_id(path: str) -> str:
     except (FileNotFoundError, NotADirectoryError):
         return ""
     return f"{status.st_dev}-{status.st_ino}"
+
+
+def identify_root_file_system() -> str:
+    """Return an id that differs between machines, and between the containers of one machine."""
+    return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}:{os.stat('/').st_dev}"

@@ -54,6 +54,9 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     torch_state: bytes = b""
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
     needs_own_executor: bool = False
+    # For `store_files` into a directory: its path, and the client's `identify_root_file_system`.
+    output_directory: str = ""
+    client_file_system: str = ""
     # A worker sets this once a second construction in one process has failed.
     is_constructed_once: bool = False
     # Another executor may repeat a call later, because no ordered stage waits for its output.

@@ -28,6 +28,8 @@ _TRANSIENT_ERRNOS = frozenset(
 # Faults of this machine, whichever file is read. ENOTCONN is a FUSE mount whose daemon exited.
 _MACHINE_ERRNOS = frozenset({errno.ENOTCONN, errno.EMFILE, errno.ENFILE})
 _PUT_STAGING_PATTERN = re.compile(r"\.[0-9a-f]{32}\.tmp")
+# `store_files` creates a directory per input.
+_MAX_DURABLE_DIRECTORY_COUNT = 1024
 
 _OpenFile = tuple[BinaryIO, Path]
 
@@ -113,6 +115,8 @@ class LocalStore:
         self._create_directory(directory.parent)
         directory.mkdir(exist_ok=True)
         _sync_path(directory.parent)
+        if len(self._durable_directories) >= _MAX_DURABLE_DIRECTORY_COUNT:
+            self._durable_directories.clear()
         self._durable_directories.add(directory)
 
     def _walk_directory(
@@ -139,6 +143,12 @@ class LocalStore:
                     yield from self._walk_directory(path, start_after, (*ancestors, status))
             elif S_ISREG(status.st_mode) and not _PUT_STAGING_PATTERN.fullmatch(name):
                 yield _build_info(path, status)
+
+
+def create_directory(path: str) -> None:
+    """Create the directory at `path` and its parents, durably."""
+    with _translate_errors(Path(path), is_write=True):
+        LocalStore(path)._create_directory(Path(path))
 
 
 class _LocalWriter:

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError
 from headrace.protocol.messages.outcome import pack_input_ids
+from headrace.table.commit.deleted_files import record_deleted_files
 from headrace.table.commit.ownership import Draft, OwnedTable
 from headrace.table.commit.preparation import PreparedTable
 from headrace.table.commit.records import Change, IndexEntry, Outcome
@@ -81,6 +82,7 @@ def commit_deletion(
     which can have rows of `input_ids`.
     """
     delete_stored_inputs(table.store, input_ids)
+    record_deleted_files(table.store, input_ids)
     states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
     output_ids = set(compress(input_ids, states.has_output))
     found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))

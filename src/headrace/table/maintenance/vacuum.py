@@ -2,8 +2,9 @@
 
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import compress
 
 import msgspec
@@ -22,6 +23,7 @@ from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.table.index.rows import hash_paths
 from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.maintenance.compaction import VACUUM_CUTOFF_TRANSACTION
+from headrace.table.maintenance.stored_objects import erase_stored_objects
 from headrace.table.reading.data_files import open_file
 from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.repair.missing_files import MISSING_FILE_REMEDY, check_exists
@@ -55,6 +57,8 @@ def vacuum_table(
 ) -> list[str]:
     """Delete the files that neither table has used for `retention_hours`, and return their paths.
 
+    The objects that `store_files` stored for deleted inputs follow, as URIs.
+
     A file that a job can still commit is never deleted, whatever the retention. The retention
     protects readers of earlier versions, and the uncommitted work of a compaction. It
     defaults to that of each table's properties.
@@ -84,19 +88,23 @@ def vacuum_table(
                 f"such as {paths[0]}. Nothing was deleted, because the repair may "
                 f"need files of earlier versions. {MISSING_FILE_REMEDY}"
             )
-        if dry_run:
-            return sorted(plan.expired_paths)
-        log_cutoff_s = _compute_log_cutoff(snapshot.log, retention_hours, start_ms)
-        if plan.try_execute():
+        compute_cutoff = partial(_compute_cutoff, snapshot.log, retention_hours, start_ms)
+        if not dry_run:
+            log_cutoff_s = compute_cutoff(_DEFAULT_RETENTIONS)
+            if not plan.try_execute():
+                continue
             truncate_log(store, snapshot.log.state.version, log_cutoff_s)
-            return sorted(plan.expired_paths)
+        uris = erase_stored_objects(store, compute_cutoff([_RETENTION_PROPERTY]), dry_run=dry_run)
+        return sorted(plan.expired_paths) + uris
 
 
-def _compute_log_cutoff(log: DeltaLog, retention_hours: int | None, start_ms: int) -> float:
-    """Return the `cutoff_s` of `truncate_log`."""
+def _compute_cutoff(
+    log: DeltaLog, retention_hours: int | None, start_ms: int, property_names: Iterable[str]
+) -> float:
+    """Return the Unix time at which the retention begins, by default the longest of those named."""
     if retention_hours is not None:
         return start_ms / 1000 - retention_hours * 3600 if retention_hours else math.inf
-    return (start_ms - max(_read_retention_ms(log, name) for name in _DEFAULT_RETENTIONS)) / 1000
+    return (start_ms - max(_read_retention_ms(log, name) for name in property_names)) / 1000
 
 
 def _list_missing_files(snapshot: TableSnapshot, objects: list[ObjectInfo]) -> list[str]:

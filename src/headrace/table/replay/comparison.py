@@ -11,6 +11,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from headrace.table.writing.stored_files import remove_ownership
+
 # The norm of the difference between two float columns, relative to their norm, up to which they
 # are equal. Other hardware, other batch sizes and half precision stay below it.
 FLOAT_TOLERANCE = 0.03
@@ -167,7 +169,13 @@ def _measure_distances(
         yield path, _measure_float_distance(old, new)
     elif not old.equals(new):
         pairs = zip(old.to_pylist(), new.to_pylist(), strict=True)
-        yield path, _Distance(sum(old_value != new_value for old_value, new_value in pairs))
+        yield path, _Distance(sum(not _are_equal(*pair) for pair in pairs))
+
+
+def _are_equal(old: object, new: object) -> bool:
+    if isinstance(old, str) and isinstance(new, str):
+        return remove_ownership(old) == remove_ownership(new)
+    return old == new
 
 
 def _is_number(data_type: pa.DataType) -> bool:

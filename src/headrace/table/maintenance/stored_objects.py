@@ -1,0 +1,97 @@
+"""Erase the objects that `store_files` has stored for inputs that were deleted since."""
+
+import logging
+import os
+from functools import partial
+from itertools import compress
+
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.table.commit.deleted_files import DELETION_DIRECTORY, read_deleted_ids
+from headrace.table.commit.job_order import get_last_epoch
+from headrace.table.commit.records import RECORD_ID_TRANSACTION, Outcome
+from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
+from headrace.table.index.search import search_index
+from headrace.table.reading.inspection import TableSnapshot
+from headrace.table.writing.shared_directory import SharedDirectory
+from headrace.table.writing.stored_files import (
+    Owner,
+    advance_generation,
+    build_input_directory,
+    list_owners,
+    parse_generation,
+    read_generation,
+)
+
+logger = logging.getLogger(__name__)
+
+
+def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -> list[str]:
+    """Delete the objects of the inputs that were last deleted by `cutoff_s`, and return their URIs.
+
+    A job that opened the table before the snapshot below has ended, so it commits no further row.
+    A job that opens it later uses the next generation. So no row can name a deleted object.
+    """
+    lists = table.list_objects(DELETION_DIRECTORY)
+    if not (expired_paths := [info.path for info in lists if info.modified_s <= cutoff_s]):
+        return []
+    generation = read_generation(table) if dry_run else advance_generation(table)
+    snapshot = TableSnapshot(table.uri)
+    if not _has_ended(snapshot):
+        logger.warning(
+            "the stored files of deleted inputs remain, because a job on %s is unfinished. Run "
+            "vacuum again after a job or a deletion has succeeded.",
+            table.display_uri,
+        )
+        return []
+    lists = table.list_objects(DELETION_DIRECTORY)
+    try:
+        later_paths = sorted({info.path for info in lists}.difference(expired_paths))
+        input_ids = list(
+            read_deleted_ids(table, expired_paths) - read_deleted_ids(table, later_paths)
+        )
+    except ObjectNotFoundError:  # Another vacuum has finished with a list.
+        return erase_stored_objects(table, cutoff_s, dry_run=dry_run)
+    states = search_index(
+        table, snapshot.chain, lambda index: index.find_ids(input_ids), None, set(input_ids)
+    )
+    input_ids = list(compress(input_ids, states.outcomes <= Outcome.NONE))
+    uris: list[str] = []
+    for owner in list_owners(table) if input_ids else ():
+        if _resolve_uri(owner.table_uri) != _resolve_uri(table.uri):
+            logger.warning(
+                "the files under %s/%s remain, because they belong to the table at %s. Repeat the "
+                "deletion there, or move this table back if it is that table.",
+                *(owner.root_uri, owner.name, owner.table_uri),
+            )
+            continue
+        if owner.root_uri.startswith("/"):
+            SharedDirectory(owner.root_uri, table).check_marker()
+        root = TableStore(owner.root_uri, timeout_s=COMMAND_TIMEOUT_S)
+        paths = _list_objects(root, owner, input_ids, generation)
+        uris += (f"{owner.root_uri}/{path}" for path in paths)
+        if not dry_run:
+            root.delete(paths)
+    if not dry_run:
+        table.delete(expired_paths)
+    return uris
+
+
+def _has_ended(snapshot: TableSnapshot) -> bool:
+    """Return whether the last writer that opened the table has made its final commit."""
+    chain, log = snapshot.chain, snapshot.log
+    is_committed = log.state.transactions.get(RECORD_ID_TRANSACTION) == chain.head_id
+    return is_committed and chain.summary.final_epoch >= get_last_epoch(log, chain)
+
+
+def _resolve_uri(uri: str) -> str:
+    return os.path.realpath(uri) if uri.startswith("/") else uri.rstrip("/")
+
+
+def _list_objects(
+    root: TableStore, owner: Owner, input_ids: list[str], max_generation: int
+) -> list[str]:
+    listings = run_concurrently(
+        partial(root.list_objects, build_input_directory(owner, input_id)) for input_id in input_ids
+    )
+    paths = (info.path for listing in listings for info in listing)
+    return [path for path in paths if parse_generation(path) <= max_generation]

@@ -1,0 +1,163 @@
+"""`vacuum` erases the stored objects of deleted inputs, and never one that a row names."""
+
+import shutil
+from pathlib import Path
+
+import polars
+import pytest
+from deltalake import DeltaTable
+
+import headrace as hr
+from headrace.storage.failures import StoreAccessError
+from headrace.storage.store import open_store
+from headrace.table.maintenance import stored_objects
+from headrace.table.maintenance.vacuum import vacuum_table
+from tests.support.table_jobs import start_job
+
+pytestmark = pytest.mark.slow
+
+
+def generate_images(row):
+    """The rows have no id, and all inputs share their first image."""
+    yield {"image": b"shared"}
+    yield {"image": row["input_id"].encode()}
+
+
+@pytest.fixture
+def run_job(cluster, tmp_path):
+    def run(input_ids, table=tmp_path / "table", root=tmp_path / "files"):
+        items = hr.from_items([{"input_id": input_id} for input_id in input_ids])
+        pipeline = items.flat_map(generate_images).store_files("image", root, ".jpg")
+        return cluster.client.submit(pipeline.write_delta(table)).wait()
+
+    return run
+
+
+def read_uris(table):
+    return set(polars.read_delta(str(table))["image"])
+
+
+def list_objects(root):
+    paths = (info.path for info in open_store(str(root)).list_objects())
+    return {f"{root}/{path}" for path in paths if path.endswith(".jpg")}
+
+
+@pytest.mark.parametrize("scheme", ["local", "s3"])
+def test_vacuum_erases_only_the_objects_of_deleted_inputs(request, tmp_path, scheme):
+    table = tmp_path / "table"
+    root = f"{tmp_path if scheme == 'local' else request.getfixturevalue('s3_uri')}/new/files"
+    items = hr.from_items([{"input_id": input_id} for input_id in "abc"])
+    items.flat_map(generate_images).store_files("image", root, ".jpg").write_delta(table).run(
+        cpus=2
+    )
+    all_uris = read_uris(table)
+    hr.delete_inputs(table, ["a"])
+    deleted_uris = all_uris - read_uris(table)
+    assert len(deleted_uris) == 2
+
+    assert vacuum_table(table) == []
+    assert deleted_uris <= set(vacuum_table(table, retention_hours=0, dry_run=True))
+    assert list_objects(root) == all_uris
+    assert deleted_uris <= set(vacuum_table(table, retention_hours=0))
+
+    assert list_objects(root) == read_uris(table)
+    assert vacuum_table(table, retention_hours=0) == []
+
+
+def test_input_that_is_processed_again_keeps_its_objects(run_job, tmp_path):
+    run_job("ab")
+    hr.delete_inputs(tmp_path / "table", ["a"])
+    run_job("ab")
+
+    vacuum_table(tmp_path / "table", retention_hours=0)
+
+    assert list_objects(tmp_path / "files") == read_uris(tmp_path / "table")
+
+
+def test_job_during_a_paused_vacuum_names_no_object_that_it_deletes(run_job, tmp_path, monkeypatch):
+    def run_job_and_list(*arguments):
+        assert run_job("ab").committed_count == 1
+        return list_paths(*arguments)
+
+    run_job("ab")
+    hr.delete_inputs(tmp_path / "table", ["a"])
+    list_paths = stored_objects._list_objects
+    monkeypatch.setattr(stored_objects, "_list_objects", run_job_and_list)
+
+    uris = vacuum_table(tmp_path / "table", retention_hours=0)
+
+    assert sum(uri.endswith(".jpg") for uri in uris) == 2
+    assert len(read_uris(tmp_path / "table")) == 4
+    assert read_uris(tmp_path / "table") <= list_objects(tmp_path / "files")
+
+
+def test_objects_remain_until_an_unfinished_job_has_ended(run_job, tmp_path, caplog):
+    table = tmp_path / "table"
+    run_job("ab")
+    hr.delete_inputs(table, ["a"])
+    start_job(table, on_change="keep")
+
+    vacuum_table(table, retention_hours=0)
+    assert len(list_objects(tmp_path / "files")) == 4
+    assert "is unfinished" in caplog.text
+
+    hr.delete_inputs(table, ["unknown"])
+    vacuum_table(table, retention_hours=0)
+    assert list_objects(tmp_path / "files") == read_uris(table)
+
+
+def test_copy_of_a_table_erases_only_its_own_objects(run_job, tmp_path, caplog):
+    table, copy = tmp_path / "table", tmp_path / "copy"
+    run_job("ab")
+    shutil.copytree(table, copy)
+    assert run_job("abc", copy).committed_count == 1
+    own_uris = read_uris(copy) - read_uris(table)
+
+    hr.delete_inputs(copy, ["a", "c"])
+    uris = vacuum_table(copy, retention_hours=0)
+
+    assert own_uris <= set(uris)
+    assert read_uris(table) <= list_objects(tmp_path / "files")
+    assert f"belong to the table at {table}" in caplog.text
+
+
+def test_vacuum_without_the_mount_forgets_no_deletion(run_job, tmp_path):
+    table, root = tmp_path / "table", tmp_path / "files"
+    run_job("ab")
+    hr.delete_inputs(table, ["a"])
+    Path(root).rename(tmp_path / "volume")
+
+    with pytest.raises(StoreAccessError, match="same shared mount"):
+        vacuum_table(table, retention_hours=0)
+
+    (tmp_path / "volume").rename(root)
+    vacuum_table(table, retention_hours=0)
+    assert list_objects(root) == read_uris(table)
+
+
+def test_derived_table_erases_the_objects_of_an_input_that_its_source_has_lost(cluster, tmp_path):
+    source, table, root = tmp_path / "source", tmp_path / "table", tmp_path / "files"
+    items = hr.from_items([{"input_id": input_id} for input_id in "ab"])
+    cluster.client.submit(items.flat_map(generate_images).write_delta(source)).wait()
+    rows = hr.read_results(source, columns=["image"])
+    pipeline = rows.store_files("image", root, ".jpg").write_delta(table)
+    cluster.client.submit(pipeline).wait()
+    hr.delete_inputs(source, ["a"])
+    cluster.client.submit(pipeline).wait()
+
+    vacuum_table(table, retention_hours=0)
+
+    assert len(read_uris(table)) == 2
+    assert list_objects(root) == read_uris(table)
+
+
+def test_replay_accepts_the_names_of_earlier_releases_but_no_other_content(run_job, tmp_path):
+    table = tmp_path / "table"
+    run_job("ab")
+    DeltaTable(table).update({"image": "regexp_replace(image, '/[0-9a-f]{32}/[0-9a-f]{32}/', '/')"})
+    assert {Path(uri).parent for uri in read_uris(table)} == {tmp_path / "files"}
+    assert run_job("abc").committed_count == 1
+
+    DeltaTable(table).update({"image": f"regexp_replace(image, '[0-9a-f]{{64}}', '{'0' * 64}')"})
+    with pytest.raises(hr.JobFailedError, match="column 'image'"):
+        run_job("abcd")
