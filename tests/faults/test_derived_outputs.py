@@ -87,8 +87,9 @@ def test_each_stored_file_exists_once_after_an_outage_lost_replies_and_a_crash(
     store, expected_names = open_store(f"{s3_uri}/files"), []
     for row in hr.read_outputs(cluster.table_uri, range(100)).to_pylist():
         content = build_content(row["checksum"])
-        expected_names.append(name := hashlib.sha256(content).hexdigest())
-        assert (row["file"], store.read(name)) == (f"{s3_uri}/files/{name}", content)
+        expected_names.append(name := row["file"].removeprefix(f"{s3_uri}/files/"))
+        assert name.split("/")[2:] == [hashlib.sha256(content).hexdigest()]
+        assert store.read(name) == content
     assert [info.path for info in store.list_objects()] == sorted(expected_names)
     assert store_proxy.fault_counts["lost_reply"] == 20
 

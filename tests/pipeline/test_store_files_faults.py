@@ -1,36 +1,43 @@
 """`store_files` on a worker without the shared mount, and with a store that stalls."""
 
 import asyncio
-import hashlib
 import os
 import threading
+from contextlib import nullcontext
 
 import pytest
 
 import headrace as hr
+from headrace.executor.current_input import Job, current_input
 from headrace.pipeline import file_storer
 from headrace.pipeline.file_storer import FileStorer
 from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import StoreAccessError
+from headrace.storage.mounts import identify_root_file_system
 from headrace.table.commit.job_marker import build_marker_path
-from headrace.table.writing import shared_directory
 
 
 @pytest.fixture
 def start_executor(tmp_path, monkeypatch):
     """A function that returns the stage of a new executor. "mount" is a link to "volume"."""
     LocalStore(f"{tmp_path}/table").put(build_marker_path("job"), b"0")
-    monkeypatch.setattr(shared_directory, "_current_job", (f"{tmp_path}/table", "job"))
     (tmp_path / "volume" / "files").mkdir(parents=True)
     (tmp_path / "local").mkdir()
     (tmp_path / "mount").symlink_to("volume")
 
-    def start():
-        file_storer._open_directory.cache_clear()
-        return FileStorer("data", f"{tmp_path}/mount/files")
+    def start(client_file_system=None):
+        file_storer._open_destination.cache_clear()
+        job = Job("job", f"{tmp_path}/table", client_file_system or identify_root_file_system())
+        storer = FileStorer("data", f"{tmp_path}/mount/files")
+
+        async def call(row):
+            current_input.set((job, "input"))
+            return await storer(row)
+
+        return call
 
     yield start
-    file_storer._open_directory.cache_clear()
+    file_storer._open_destination.cache_clear()
 
 
 def set_mount(directory, target):
@@ -39,7 +46,7 @@ def set_mount(directory, target):
 
 
 def store_bytes(storer, data):
-    return os.path.basename(asyncio.run(storer({"data": data}))["data"])
+    return asyncio.run(storer({"data": data}))["data"].partition("/mount/files/")[2]
 
 
 @pytest.mark.parametrize("is_new_executor", [False, True])
@@ -68,41 +75,29 @@ def test_mount_that_is_absent_only_during_the_put_is_noticed(tmp_path, start_exe
         store_bytes(storer, b"second")
 
 
-def test_worker_with_an_empty_mount_point_lets_another_choose(
-    tmp_path, start_executor, monkeypatch
-):
-    def run_other_worker(_):
-        set_mount(tmp_path, "volume")
-        shared_directory.open_shared_directory(f"{tmp_path}/mount/files")
-        set_mount(tmp_path, "local")
-
+def test_only_worker_of_a_first_job_stores_nothing_without_the_mount(tmp_path, start_executor):
     set_mount(tmp_path, "local")
-    with monkeypatch.context() as patch, pytest.raises(StoreAccessError, match="same shared mount"):
-        patch.setattr(shared_directory, "sleep", run_other_worker)
+
+    with pytest.raises(StoreAccessError, match="Create it once"):
         store_bytes(start_executor(), b"first")
     assert os.listdir(tmp_path / "local") == []
+    set_mount(tmp_path, "volume")
+    assert (tmp_path / "volume" / "files" / store_bytes(start_executor(), b"first")).exists()
 
 
-@pytest.mark.xfail(
-    reason="it looks like a new directory", strict=True, raises=pytest.fail.Exception
-)
-def test_only_worker_of_a_first_job_stores_nothing_without_the_mount(
-    tmp_path, start_executor, monkeypatch
+@pytest.mark.parametrize("is_mounted", [False, True])
+def test_worker_on_another_machine_refuses_its_own_root_file_system(
+    tmp_path, start_executor, monkeypatch, is_mounted
 ):
-    monkeypatch.setattr(shared_directory, "_EMPTY_PARENT_DELAY_S", 0)
-    set_mount(tmp_path, "local")
+    stat = os.stat
+    root_path = "/proc" if is_mounted else tmp_path
+    monkeypatch.setattr(
+        os, "stat", lambda path, **kw: stat(root_path if path == "/" else path, **kw)
+    )
 
-    with pytest.raises(StoreAccessError):
-        store_bytes(start_executor(), b"first")
-
-
-def test_missing_directory_is_created(tmp_path, start_executor, monkeypatch):
-    monkeypatch.setattr(shared_directory, "_EMPTY_PARENT_DELAY_S", 0)
-    (tmp_path / "volume" / "files").rmdir()
-
-    store_bytes(start_executor(), b"first")
-
-    assert (tmp_path / "volume" / "files" / hashlib.sha256(b"first").hexdigest()).exists()
+    with nullcontext() if is_mounted else pytest.raises(StoreAccessError, match="root file system"):
+        store_bytes(start_executor(client_file_system="another machine"), b"first")
+    assert bool(os.listdir(tmp_path / "volume" / "files")) == is_mounted
 
 
 def test_cancelled_call_ends_only_with_its_upload(tmp_path, monkeypatch):
