@@ -141,6 +141,8 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
         print_text(f"Inputs in the table but not in this manifest: {report.unlisted_count:,}")
     if report.outdated_count:
         print_text(f"Inputs with the outcome of an earlier pipeline: {report.outdated_count:,}")
+    if count := report.file_without_checksums_count:
+        print_text(f"Files without checksums, whose values were only decoded: {count:,}")
     if source is None:
         print_text("To check for missing inputs too, pass --manifest or a pipeline file.")
     return choose_exit_code(has_failed=bool(report.violations), error_count=totals.error_count)

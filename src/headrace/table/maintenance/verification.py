@@ -23,9 +23,16 @@ from headrace.table.delta.layout import ERROR_TABLE_DIRECTORY
 from headrace.table.delta.table_store import TableStore
 from headrace.table.index.id_join import IdJoin, Partition
 from headrace.table.index.outcomes import OUTCOME_COLUMNS, add_outcomes, resolve_outcomes
-from headrace.table.reading.data_files import RowRuns, iterate_row_runs, iterate_rows, open_file
+from headrace.table.reading.data_files import (
+    DataFileReader,
+    RowRuns,
+    iterate_row_runs,
+    iterate_rows,
+    open_file,
+)
 from headrace.table.reading.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
 from headrace.table.repair.reconciliation import compare_files
+from headrace.table.writing.parquet_metadata import has_page_checksum
 
 _MAX_OPEN_FILE_COUNT = 8
 _DAMAGE_DESCRIPTION = "inputs whose rows another program has added, removed or restored"
@@ -49,6 +56,8 @@ class VerificationReport(Struct, kw_only=True):
     unlisted_count: int = 0
     # Inputs whose outcome is that of an earlier pipeline, because no job has reprocessed them yet.
     outdated_count: int = 0
+    # Files of earlier releases and other programs, in which a corrupt value may still decode.
+    file_without_checksums_count: int = 0
 
     def add_violation(self, description: str, count: int, examples: list[str]) -> None:
         violation = self.violations.setdefault(description, Violation())
@@ -119,20 +128,26 @@ def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> It
     paths = (log.prefix + path for log in logs for path in log.state.get_active_files())
     readers: list[Iterator[RowRuns]] = []
     unreadable_paths: list[str] = []
+    unchecked_paths: list[str] = []
     with ThreadPoolExecutor(_MAX_OPEN_FILE_COUNT) as pool:
         while True:
             for path in islice(paths, _MAX_OPEN_FILE_COUNT - len(readers)):
-                readers.append(_read_row_runs(snapshot.store, path, unreadable_paths))
+                readers.append(
+                    _read_row_runs(snapshot.store, path, unreadable_paths, unchecked_paths)
+                )
             if not readers:
                 break
             batches = list(pool.map(lambda reader: next(reader, None), readers))
             readers = list(compress(readers, (batch is not None for batch in batches)))
             yield from (batch for batch in batches if batch is not None)
+    report.file_without_checksums_count = len(unchecked_paths)
     for path in sorted(unreadable_paths):
         report.add_violation("missing or unreadable files", 1, [path])
 
 
-def _read_row_runs(store: TableStore, path: str, unreadable_paths: list[str]) -> Iterator[RowRuns]:
+def _read_row_runs(
+    store: TableStore, path: str, unreadable_paths: list[str], unchecked_paths: list[str]
+) -> Iterator[RowRuns]:
     """Yield the runs of an output file. Also decode all columns, which checks their checksums."""
     try:
         with open_file(store, path) as file:
@@ -140,10 +155,20 @@ def _read_row_runs(store: TableStore, path: str, unreadable_paths: list[str]) ->
                 yield from iterate_row_runs(file)
             if sum(map(len, iterate_rows(file))) != file.metadata.num_rows:
                 unreadable_paths.append(path)
+            elif not _has_checksums(file):
+                unchecked_paths.append(path)
     except StoreAccessError:
         raise
     except (StorageError, TableError):
         unreadable_paths.append(path)
+
+
+def _has_checksums(file: DataFileReader) -> bool:
+    """One writer makes a whole file, so its first page shows whether it wrote checksums."""
+    if not file.metadata.num_rows:
+        return True
+    column = file.metadata.row_group(0).column(0)
+    return has_page_checksum(file.source, column.dictionary_page_offset or column.data_page_offset)
 
 
 def _check_partition(

@@ -71,6 +71,17 @@ def _compute_checksum(parts: list[memoryview]) -> int:
     return int.from_bytes(checksum.to_bytes(4), signed=True)
 
 
+def has_page_checksum(source: IO[bytes], offset: int) -> bool:
+    """Return whether the page at `offset` has a checksum. It precedes the header's statistics."""
+    source.seek(offset)
+    protocol = TCompactProtocol(TMemoryBuffer(source.read(_MAX_HEADER_BYTES)))
+    protocol.readStructBegin()
+    while (field := protocol.readFieldBegin())[1] == TType.I32 and field[2] != 4:
+        protocol.readI32()
+        protocol.readFieldEnd()
+    return bool(field[2] == 4)
+
+
 def _read_page(source: IO[bytes]) -> tuple[_Struct, memoryview]:
     """Return the header and the body of the next page."""
     offset, buffer = source.tell(), TMemoryBuffer(source.read(_MAX_HEADER_BYTES))

@@ -1,0 +1,75 @@
+"""What `verify` and a copy's first job notice, within the assumptions of the guarantees."""
+
+import shutil
+from functools import partial
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.verification import verify_table
+from tests.support.table_runs import ERROR, TWO_ROWS, list_live_files, read_outcomes, run_job
+from tests.support.writer_driver import WriterFactory, write_files
+
+VERSIONS = dict.fromkeys("abc", TWO_ROWS)
+
+
+def test_verify_reports_a_delete_and_an_insert(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    rows = pa.table({"input_id": ["b", "b"], "row_index": [0, 1], "value": [9, 9]})
+    DeltaTable(tmp_path).delete("input_id = 'b'")
+    write_deltalake(tmp_path, rows, mode="append")
+    (table := DeltaTable(tmp_path)).optimize.compact()
+    table.create_checkpoint()
+
+    assert verify_table(tmp_path).violations
+
+
+def test_verify_reports_a_corrupt_value(tmp_path, monkeypatch):
+    options = {"compression": "none", "write_page_checksum": True}
+    monkeypatch.setattr(pq, "write_table", partial(pq.write_table, **options))
+    run_job(tmp_path, {"a": (value := 123_456_789)})
+    [path] = tmp_path.glob("_data/*/*")
+
+    old_bytes, new_bytes = (item.to_bytes(8, "little") for item in (value, value + 1))
+    path.write_bytes(path.read_bytes().replace(old_bytes, new_bytes, 1))
+
+    assert verify_table(tmp_path).violations
+
+
+@pytest.mark.parametrize("has_checksums", [False, True])
+def test_verify_counts_the_files_without_checksums(tmp_path, monkeypatch, has_checksums):
+    monkeypatch.setattr(
+        pq, "write_table", partial(pq.write_table, write_page_checksum=has_checksums)
+    )
+    run_job(tmp_path, VERSIONS | {"failed": ERROR})
+
+    report = verify_table(tmp_path)
+
+    assert not report.violations
+    expected_count = 0 if has_checksums else len(list_live_files(tmp_path))
+    assert report.file_without_checksums_count == expected_count
+
+
+def test_files_of_the_writer_have_checksums_and_those_of_optimize_have_none(tmp_path):
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [[{"text": "a", "values": [0.5] * 1000}]] * 2)
+    assert verify_table(factory.table_uri).file_without_checksums_count == 0
+
+    DeltaTable(factory.table_uri).optimize.compact()
+
+    assert verify_table(factory.table_uri).file_without_checksums_count == 1
+
+
+def test_job_repeats_a_deletion_in_a_copy_whose_log_is_older(tmp_path):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_headrace"))
+    delete_inputs(table, ["a"])
+    shutil.copytree(table / "_headrace", backup / "_headrace")
+
+    run_job(backup, {"b": TWO_ROWS})
+
+    assert "a" not in read_outcomes(backup)
