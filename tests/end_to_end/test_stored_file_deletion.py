@@ -4,14 +4,15 @@ import shutil
 from pathlib import Path
 
 import polars
+import pyarrow as pa
 import pytest
-from deltalake import DeltaTable
 
 import headrace as hr
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_store
 from headrace.table.maintenance import stored_objects
 from headrace.table.maintenance.vacuum import vacuum_table
+from headrace.table.replay.comparison import Output, compare_outputs
 from tests.support.table_jobs import start_job
 
 pytestmark = pytest.mark.slow
@@ -151,13 +152,13 @@ def test_derived_table_erases_the_objects_of_an_input_that_its_source_has_lost(c
     assert list_objects(root) == read_uris(table)
 
 
-def test_replay_accepts_the_names_of_earlier_releases_but_no_other_content(run_job, tmp_path):
-    table = tmp_path / "table"
-    run_job("ab")
-    DeltaTable(table).update({"image": "regexp_replace(image, '/[0-9a-f]{32}/[0-9a-f]{32}/', '/')"})
-    assert {Path(uri).parent for uri in read_uris(table)} == {tmp_path / "files"}
-    assert run_job("abc").committed_count == 1
+@pytest.mark.parametrize("old_directory", ["", f"/{'1' * 32}/{'2' * 32}/3"])
+def test_replay_compares_stored_files_by_content_alone(old_directory):
+    def build_outputs(directory, digit):
+        rows = pa.table({"row_index": [0], "image": [f"s3://files{directory}/{digit * 64}.jpg"]})
+        return {"input": Output(1, rows)}
 
-    DeltaTable(table).update({"image": f"regexp_replace(image, '[0-9a-f]{{64}}', '{'0' * 64}')"})
-    with pytest.raises(hr.JobFailedError, match="column 'image'"):
-        run_job("abcd")
+    old, new_directory = build_outputs(old_directory, "a"), f"/{'4' * 32}/{'2' * 32}"
+
+    assert not compare_outputs(old, build_outputs(new_directory, "a"))
+    assert compare_outputs(old, build_outputs(new_directory, "b"))
