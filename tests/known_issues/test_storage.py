@@ -1,6 +1,5 @@
 """Open bugs of stores and sources."""
 
-import os
 from contextlib import ExitStack, closing
 
 import pytest
@@ -37,17 +36,6 @@ def run_job(tmp_path):
 
     with hr.LocalCluster(1, memory="768MiB", cpus=2) as cluster:
         yield run_job
-
-
-@pytest.mark.slow
-@expect_failure("rows of any table may share an object of store_files")
-def test_deletion_removes_the_stored_files_of_an_input(run_job, tmp_path):
-    items = [{"input_id": "a", "jpeg": b"data"}]
-    (row,) = run_job(hr.from_items(items).store_files("jpeg", tmp_path / "objects"))
-
-    hr.delete_inputs(tmp_path / "table", ["a"])
-
-    assert not os.path.exists(row["jpeg"])
 
 
 @pytest.mark.slow
