@@ -1,9 +1,10 @@
 """The process that imports the executor's code once, forks executors and reaps them.
 
-The supervisor sends one packet per executor on the control socket: environment variables as JSON,
-with the executor's channel and a status socket attached. Two packets come back on the status
-socket: the pid with the gate listener attached, from the executor, and the exit code, from this
-process. When the control socket closes, this process kills all its descendants and exits.
+The supervisor sends one packet per executor on the control socket: as JSON, its environment
+variables and whether its gate observes files, with its channel and a status socket attached. Two
+packets come back on the status socket: the pid with the gate listener attached, from the executor,
+and the exit code, from this process. When the control socket closes, this process kills all its
+descendants and exits.
 """
 
 import contextlib
@@ -78,10 +79,15 @@ class _Server:
                 request, fds, _, _ = socket.recv_fds(self._control, _MAX_REQUEST_BYTES, 2)
                 if not request:
                     return
-                self._fork_executor(json.loads(request), *(socket.socket(fileno=fd) for fd in fds))
+                channel, status = (socket.socket(fileno=fd) for fd in fds)
+                self._fork_executor(channel, status, *json.loads(request))
 
     def _fork_executor(
-        self, environment: dict[str, str], channel: socket.socket, status: socket.socket
+        self,
+        channel: socket.socket,
+        status: socket.socket,
+        environment: dict[str, str],
+        observes_files: bool,
     ) -> None:
         if pid := os.fork():
             self._status_sockets[pid] = status
@@ -92,7 +98,7 @@ class _Server:
             self._leave_server()
             os.environ.update(environment)
             channel.set_inheritable(False)
-            _report_start(status, self._is_gated)
+            _report_start(status, self._is_gated, observes_files)
             _call_with_frame_reserve(lambda: self._entry_point(channel, self._arena))
 
         _run_and_exit(run_executor)
@@ -154,7 +160,7 @@ def _restore_sigterm_in_children() -> None:
     )
 
 
-def _report_start(status: socket.socket, is_gated: bool) -> None:
+def _report_start(status: socket.socket, is_gated: bool, observes_files: bool) -> None:
     packet = START_PACKET.pack(os.getpid())
     with status:
         if not is_gated:
@@ -164,7 +170,7 @@ def _report_start(status: socket.socket, is_gated: bool) -> None:
         # these objects leaves free space in both malloc and Python's small-object allocator.
         headroom = [bytes(size_bytes) for size_bytes in (64 * KIB, *[400] * 512)]
         del headroom
-        listener_fd = install_gate()
+        listener_fd = install_gate(observes_files=observes_files)
         try:
             socket.send_fds(status, [packet], [listener_fd])
         except ConnectionError:  # The supervisor cancelled the start.

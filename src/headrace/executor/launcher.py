@@ -115,7 +115,7 @@ class ForkServer:
             check_gate_support()
         self._entry_point = entry_point
         self._arena_fd = arena_fd
-        self._is_gated = is_gated
+        self.is_gated = is_gated
         self._is_closed = False
         self._lock = asyncio.Lock()
         self._monitor = MemoryMonitor(arena_fd, budget_bytes)
@@ -128,17 +128,22 @@ class ForkServer:
         async with self._lock:
             await self._receive_ready()
 
-    async def start_process(self, environment: dict[str, str]) -> ExecutorProcess:
+    async def start_process(
+        self, environment: dict[str, str], *, observes_files: bool = False
+    ) -> ExecutorProcess:
         """Fork an executor with `environment` added to its variables, restarting a dead server.
+
+        With `observes_files`, its gate also suspends each open that may read a file.
 
         Raises:
             LaunchError: Repeated attempts failed, or this object is closed.
         """
+        request = json.dumps([environment, observes_files]).encode()
         async with self._lock:
             for _ in range(_START_ATTEMPT_COUNT - 1):
                 with contextlib.suppress(LaunchError):
-                    return await self._fork_executor(environment)
-            return await self._fork_executor(environment)
+                    return await self._fork_executor(request)
+            return await self._fork_executor(request)
 
     def measure_overhead(self) -> int:
         """Return the worker's bytes outside executor heaps and the arena, as of the last poll."""
@@ -167,7 +172,7 @@ class ForkServer:
         self._server_id = uuid.uuid4().hex
         self._control, remote_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
         fds = (remote_control.fileno(), self._arena_fd)
-        enforcement = "gate" if self._is_gated else "poll"
+        enforcement = "gate" if self.is_gated else "poll"
         limit_bytes = self.file_reservations.limit_bytes
         arguments = map(str, (self._entry_point, *fds, limit_bytes, enforcement))
         # The server inherits the mask, and unblocks the signals once it has set their actions.
@@ -200,7 +205,7 @@ class ForkServer:
         self._is_ready = True
         await asyncio.to_thread(self._monitor.poll_processes)
 
-    async def _fork_executor(self, environment: dict[str, str]) -> ExecutorProcess:
+    async def _fork_executor(self, request: bytes) -> ExecutorProcess:
         if not self._is_closed and _is_disconnected(self._control):
             self._control.close()
             self._spawn_server()
@@ -213,13 +218,13 @@ class ForkServer:
             # If sending fails, `status` reports the end of the stream.
             with remote_channel, remote_status, contextlib.suppress(OSError):
                 fds = [remote_channel.fileno(), remote_status.fileno()]
-                socket.send_fds(self._control, [json.dumps(environment).encode()], fds)
+                socket.send_fds(self._control, [request], fds)
             packet, fds = await _receive_packet(status)
             if len(packet) != START_PACKET.size:
                 raise LaunchError("the fork server or the new executor exited during the fork")
             cleanup.pop_all()
         (pid,) = START_PACKET.unpack(packet)
-        listener = GateListener(fds[0]) if self._is_gated else None
+        listener = GateListener(fds[0]) if self.is_gated else None
         return ExecutorProcess(pid, listener, self._monitor, channel, status, self._server_id)
 
 

@@ -1,7 +1,8 @@
 """The allocation gate: a seccomp filter that suspends memory system calls until they are resumed.
 
 The filter is inherited by threads and subprocesses and needs no privileges. It is a resource
-control for cooperative code, not a sandbox. See seccomp_unotify(2) and journal/allocation-gate.md.
+control for cooperative code, not a sandbox. It can also suspend each open of a file, so that the
+supervisor sees what a stage reads. See seccomp_unotify(2) and journal/allocation-gate.md.
 """
 
 import contextlib
@@ -34,12 +35,19 @@ class Syscall(enum.Enum):
     MREMAP = (25, 216)
     OPEN = (2, None)
     OPENAT = (257, 56)
+    OPENAT2 = (437, 437)
     PKEY_MPROTECT = (329, 288)
+    RENAME = (82, None)
+    RENAMEAT = (264, 38)
+    RENAMEAT2 = (316, 276)
     SECCOMP = (317, 277)
     SIGACTION = (13, 134)
 
 
 CREATION_SYSCALLS = (Syscall.MEMFD_CREATE, Syscall.OPEN, Syscall.OPENAT)
+CREATION_FLAGS = os.O_CREAT | os.O_TMPFILE & ~os.O_DIRECTORY
+# An open for reading with both flags is not observed. Neither has an effect on such an open.
+UNOBSERVED_FLAGS = os.O_NOCTTY | os.O_DSYNC
 # The only signal whose handler gets no SA_RESTART.
 INTERRUPT_SIGNAL = signal.SIGRTMAX - 7
 
@@ -77,19 +85,32 @@ _NOTIFICATION = struct.Struct("QI4xi12x6Q")
 _RESPONSE = struct.Struct("Q12xI")
 # linux/filter.h: opcode, jump offset if true, jump offset if false, operand
 _INSTRUCTION = struct.Struct("HBBI")
-_LOAD, _JUMP_IF_EQUAL, _JUMP_IF_SET, _RETURN = 0x20, 0x15, 0x45, 0x06
+_LOAD, _AND, _JUMP_IF_EQUAL, _JUMP_IF_SET, _RETURN = 0x20, 0x54, 0x15, 0x45, 0x06
 _ALLOW = (_RETURN, 0, 0, _RET_ALLOW)
 _NOTIFY = (_RETURN, 0, 0, _RET_USER_NOTIF)
+_UNSUPPORTED = (_RETURN, 0, 0, _RET_ERRNO | errno.ENOSYS)
 
 
-def build_filter(architecture: Architecture) -> bytes:
+def build_filter(architecture: Architecture, *, observes_files: bool = False) -> bytes:
     """Return the BPF program of the gate."""
 
     def notify_if_set(argument_index: int, mask: int) -> list[tuple[int, int, int, int]]:
         load = (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * argument_index)
         return [load, (_JUMP_IF_SET, 0, 1, mask), _NOTIFY, _ALLOW]
 
-    creation_flags = os.O_CREAT | os.O_TMPFILE & ~os.O_DIRECTORY
+    def filter_open(flags_index: int) -> list[tuple[int, int, int, int]]:
+        if not observes_files:
+            return notify_if_set(flags_index, CREATION_FLAGS)
+        return [
+            (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * flags_index),
+            (_JUMP_IF_SET, 3, 0, CREATION_FLAGS),
+            (_JUMP_IF_SET, 3, 0, os.O_WRONLY | os.O_DIRECTORY | os.O_PATH),
+            (_AND, 0, 0, UNOBSERVED_FLAGS),
+            (_JUMP_IF_EQUAL, 1, 0, UNOBSERVED_FLAGS),
+            _NOTIFY,
+            _ALLOW,
+        ]
+
     notify_if_memory_is_copied = [
         (_LOAD, 0, 0, _ARGUMENTS_OFFSET),
         (_JUMP_IF_SET, 1, 0, _CLONE_VM),
@@ -111,14 +132,17 @@ def build_filter(architecture: Architecture) -> bytes:
         Syscall.MPROTECT: notify_if_set(2, mmap.PROT_WRITE),
         Syscall.PKEY_MPROTECT: notify_if_set(2, mmap.PROT_WRITE),
         Syscall.MEMFD_CREATE: [_NOTIFY],
-        Syscall.OPEN: notify_if_set(1, creation_flags),
-        Syscall.OPENAT: notify_if_set(2, creation_flags),
+        Syscall.OPEN: filter_open(1),
+        Syscall.OPENAT: filter_open(2),
         Syscall.FORK: [_NOTIFY],
         Syscall.CLONE: notify_if_memory_is_copied,
         # A filter cannot read the flags of clone3. On ENOSYS, libc calls clone instead.
-        Syscall.CLONE3: [(_RETURN, 0, 0, _RET_ERRNO | errno.ENOSYS)],
+        Syscall.CLONE3: [_UNSUPPORTED],
         Syscall.SIGACTION: notify_if_action_is_set,
     }
+    if observes_files:
+        rules |= {call: [_NOTIFY] for call in (Syscall.RENAME, Syscall.RENAMEAT, Syscall.RENAMEAT2)}
+        rules[Syscall.OPENAT2] = [_UNSUPPORTED]  # A filter cannot read its flags either.
     program = [
         (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
         (_JUMP_IF_EQUAL, 1, 0, architecture.audit_id),
@@ -131,12 +155,12 @@ def build_filter(architecture: Architecture) -> bytes:
     return b"".join(_INSTRUCTION.pack(*instruction) for instruction in [*program, _ALLOW])
 
 
-def install_gate() -> int:
+def install_gate(*, observes_files: bool = False) -> int:
     """Gate the calling thread and everything that it starts, and return the listener descriptor.
 
     The caller's next memory system call blocks until another process resumes it.
     """
-    return _install_filter(build_filter(_get_architecture()))
+    return _install_filter(build_filter(_get_architecture(), observes_files=observes_files))
 
 
 def check_gate_support() -> None:
@@ -177,7 +201,7 @@ class GateListener:
         return self._epoll.fileno()
 
     def receive_notification(self) -> Notification | None:
-        """Return the next suspended memory system call, or None if the event was not one."""
+        """Return the next suspended system call, or None if the event needs no answer."""
         events = self._epoll.poll(0, 1)
         if not events:
             return None

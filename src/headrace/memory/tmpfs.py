@@ -1,33 +1,23 @@
 """Memfds and tmpfs files, which are memory that grows by `write` and appears in no counter."""
 
 import contextlib
-import ctypes
 import os
 import stat
 from collections.abc import Mapping
 
 from headrace.memory.gate import Notification, Syscall
+from headrace.memory.opens import read_open_call
 from headrace.memory.pages import FileId
 from headrace.memory.procfs import find_live_thread, read_tmpfs_devices, read_tmpfs_paths
 
-_AT_FDCWD = -100
-_MAX_PATH_BYTES = 4096
 _MEMFD_PREFIX = b"/memfd:"
 
 
 def is_tmpfs_creation(notification: Notification) -> bool:
     """Return whether a suspended call of `CREATION_SYSCALLS` opens a file that is in memory."""
-    thread_id, arguments = notification.thread_id, notification.arguments
     if notification.syscall is Syscall.MEMFD_CREATE:
         return True
-    directory_fd, address = _AT_FDCWD, arguments[0]
-    if notification.syscall is Syscall.OPENAT:
-        directory_fd, address = ctypes.c_int(arguments[0]).value, arguments[1]
-    with open(f"/proc/{thread_id}/mem", "rb", buffering=0) as memory:
-        path = os.pread(memory.fileno(), _MAX_PATH_BYTES, address).partition(b"\0")[0]
-    if not os.path.isabs(path):
-        link = "cwd" if directory_fd == _AT_FDCWD else f"fd/{directory_fd}"
-        path = os.path.join(os.readlink(f"/proc/{thread_id}/{link}".encode()), path)
+    path = read_open_call(notification).path
     return (os.path.normpath(path) + b"/").startswith(read_tmpfs_paths())
 
 

@@ -17,6 +17,7 @@ from headrace.memory.gate import GateListener, Notification, Syscall
 from headrace.memory.ledger import GROWTH_STEP_BYTES
 from headrace.memory.mappings import Extent, get_extent
 from headrace.memory.monitor import MemoryMonitor
+from headrace.memory.opens import PATH_SYSCALLS, may_create_file
 from headrace.memory.process import Grant, TrackedProcess, compute_upper_bound
 from headrace.memory.procfs import Mapping, list_process_tree, read_process_id
 from headrace.memory.reclaim import RECLAIM_SIGNAL
@@ -139,7 +140,19 @@ class ProcessTree:
         The calling thread stays suspended until `grant_request` or `kill`. Each thread of the
         tree can have one request outstanding.
         """
-        if not self._listener or not (notification := self._listener.receive_notification()):
+        notification = self.receive_notification()
+        return notification and self.inspect_notification(notification)
+
+    def receive_notification(self) -> Notification | None:
+        """The first half of `receive_request`, for a caller that also observes opens."""
+        return self._listener.receive_notification() if self._listener else None
+
+    def inspect_notification(self, notification: Notification) -> AllocationRequest | None:
+        """The second half: resume the call, unless it needs memory."""
+        if not self._listener:
+            return None
+        if notification.syscall in PATH_SYSCALLS and not may_create_file(notification):
+            self._listener.resume_call(notification.request_id)
             return None
         try:
             call = self._inspect_call(notification)

@@ -27,6 +27,8 @@ class ExecutorSample(NamedTuple):
     is_overrunning: bool = False
     # The part of `heap_bytes` that its own measurements omit: subprocesses and shared mappings.
     external_bytes: int = 0
+    # It waits for the digest of a file, or for the other workers to agree on what it has read.
+    awaits_agreement: bool = False
 
 
 @dataclass(slots=True)

@@ -12,6 +12,7 @@ from pyroaring import BitMap
 
 from headrace.protocol.messages.failure import FailedInput, Failure
 from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages.observation import Observation, ObservationKey
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
 from headrace.protocol.messages.reports import PlanGains, StageReport
 from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
@@ -185,6 +186,16 @@ class ReportRewrite(RunMessage):
     outcome: RewriteOutcome | None
 
 
+class ReportObservations(RunMessage):
+    """What the worker's stages have read, or would read. Those that wait need an acceptance."""
+
+    observed: list[Observation] = []
+    # The queries about which this worker knows nothing.
+    abstentions: list[ObservationKey] = []
+    # After `Register`, and before any bundle: what the run's earlier coordinators have accepted.
+    accepted: list[Observation] = []
+
+
 class ReportFault(RunMessage):
     """This worker cannot take part in the run, for a reason that is no input's fault."""
 
@@ -237,6 +248,17 @@ class AdmitWorker(RunMessage):
     """End the worker's check. It precedes the worker's first lease."""
 
     admission: Admission
+
+
+class UpdateObservations(RunMessage):
+    """Add to what the worker knows about the files and libraries of the job."""
+
+    # The table's record. It follows `StartRun`.
+    recorded: list[Observation] = []
+    # Rows may be computed from these.
+    accepted: list[Observation] = []
+    # Another worker has observed these. The answer is this worker's value, or an abstention.
+    queries: list[Observation] = []
 
 
 class StopRun(RunMessage):

@@ -21,7 +21,7 @@ from headrace.errors import AuthenticationError
 from headrace.protocol.transport.address import format_address, is_loopback
 from headrace.protocol.transport.security import TOKEN_VARIABLE, Security
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 HANDSHAKE_TIMEOUT_S = 5.0
 # After the proofs, a peer may wait behind the TLS handshakes of a whole reconnecting cluster.
 TLS_HANDSHAKE_TIMEOUT_S = 15.0

@@ -118,7 +118,7 @@ class ExecutorState:
         is_stopped = sample.process_state == "stopped"
         if sample.status.step != self.status.step:
             self.step_s = 0.0
-        elif not (is_stopped or self.waiting_count):
+        elif not (is_stopped or self.waiting_count or sample.awaits_agreement):
             self.step_s += elapsed_s
         self.sample, self.status = sample, sample.status
         self.paused_s = self.paused_s + elapsed_s if is_stopped and not self.waiting_count else 0.0

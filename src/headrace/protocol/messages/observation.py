@@ -1,0 +1,93 @@
+"""What a stage reads besides its code and its rows: local files and installed libraries."""
+
+import os
+from collections.abc import Iterable, Sequence
+from fnmatch import fnmatchcase
+from typing import Literal
+
+from msgspec import Struct
+
+# construction: all files that the stage's constructor has read, compared without their paths.
+# file:         one file that a call has read, compared by its path.
+# volatile:     one file of `volatile_files`. Its size and time only inform replay.
+# library:      one top-level module that was not sent with the job.
+ObservationKind = Literal["construction", "file", "volatile", "library"]
+ObservationKey = tuple[int, ObservationKind, str]
+# required: the file is older than the run, so every construction must read the same content.
+# download: it was written during the run and then read, by a process that has used the network.
+# optional: another construction may read it or not, as with a cache or a scratch file.
+FileRole = Literal["required", "download", "optional"]
+
+# By stage: how many files of single inputs a table records, and how many of several inputs.
+MAX_INPUT_FILE_COUNT, MAX_SHARED_FILE_COUNT = 64, 1024
+
+
+class FileDigest(Struct, frozen=True, array_like=True):
+    path: str
+    digest: str
+    role: FileRole = "required"
+
+
+class Observation(Struct, frozen=True, omit_defaults=True):
+    """One fact on which the workers of a stage must agree."""
+
+    stage_index: int
+    kind: ObservationKind
+    # The name of a module, or the digest of a file's path.
+    identifier: str = ""
+    # The name of a distribution, or a file's path. A table stores no path, which may name an input.
+    name: str = ""
+    # A digest or a public version.
+    value: str = ""
+    # For a construction.
+    files: tuple[FileDigest, ...] = ()
+    # For a file: the checksums of the ids of the inputs that were running at each of its opens.
+    # If none is left, several inputs share the file. None if the worker has not opened it.
+    readers: frozenset[int] | None = None
+
+    @property
+    def key(self) -> ObservationKey:
+        return self.stage_index, self.kind, self.identifier
+
+    def agrees_with(self, other: "Observation") -> bool:
+        return self.value == other.value and find_changed_file(self.files, other.files) is None
+
+
+def get_file_limit(observation: Observation) -> int:
+    """Return how many files of its stage, with readers or without, a table records."""
+    is_shared = observation.kind == "file" and not observation.readers
+    return MAX_SHARED_FILE_COUNT if is_shared else MAX_INPUT_FILE_COUNT
+
+
+def find_changed_file(first: Sequence[FileDigest], second: Sequence[FileDigest]) -> str | None:
+    """Return the path of a file in which two constructions differ, preferably one of `first`."""
+    for files, other_files in ((first, second), (second, first)):
+        digests = {file.digest for file in other_files}
+        required = {file.path: file.digest for file in other_files if file.role == "required"}
+        downloads = {os.path.basename(file.path) for file in other_files if file.role == "download"}
+        for file in files:
+            if file.role == "required" and required.get(file.path, file.digest) != file.digest:
+                return file.path
+            is_expected = file.role == "required" or (
+                file.role == "download" and os.path.basename(file.path) in downloads
+            )
+            if is_expected and file.digest not in digests:
+                return file.path
+    return None
+
+
+def is_volatile(path: str, patterns: Iterable[str]) -> bool:
+    """Return whether one of `patterns` is `path`, a directory above it, or a glob of it."""
+    return any(
+        f"{path}/".startswith(f"{pattern.rstrip('/')}/")
+        or _matches_glob(path.split("/"), pattern.split("/"))
+        for pattern in patterns
+    )
+
+
+def _matches_glob(names: list[str], parts: list[str]) -> bool:
+    if parts and parts[0] == "**":
+        return any(_matches_glob(names[index:], parts[1:]) for index in range(len(names) + 1))
+    if not (names and parts):
+        return not (names or parts)
+    return fnmatchcase(names[0], parts[0]) and _matches_glob(names[1:], parts[1:])
