@@ -19,6 +19,7 @@ from headrace.pipeline.base_walker import ProgramHasher, compute_source_digests,
 from headrace.pipeline.bytecode import list_imports, list_names, list_reads
 from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
 from headrace.pipeline.functions import StageFactory
+from headrace.pipeline.hashing import SCALAR_TYPES
 from headrace.pipeline.imported_objects import MAX_MEMBER_COUNT
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
 from headrace.pipeline.module_state import has_settings
@@ -42,6 +43,7 @@ from headrace.protocol.fingerprint_parts import ORDER_PREFIX, get_variable_name,
 # What a library's objects hold that differs in each process. A gap here can only refuse a job.
 _PROCESS_ATTRIBUTES = {"transformers": ("_original_object_hash",)}
 _UNKNOWN_USES = NameUses()
+_PLAIN_TYPES = (bool, int, float, str, bytes, tuple, list, set, frozenset, dict)
 
 
 class PartKey(NamedTuple):
@@ -78,39 +80,48 @@ class _StateWalker(ProgramHasher):
         # The values of each part, as their owner's id and their use. Owners are kept alive.
         self._indexes: dict[str, dict[tuple[int, bool], int]] = defaultdict(dict)
         self._owners: list[object] = []
-        self._docstrings: list[str] = []
-        self._reads_docstrings = False
+        # The user's functions and classes, and the names that their code contains.
+        self._definitions: list[Any] = []
+        self._names: set[str] = set()
 
     def walk_stage(self, kind: str, factory: StageFactory) -> dict[PartKey, str]:
         self.hash_value("kind", kind)
-        fn: Any = factory.fn
-        self._pending.append(_Entry("code", fn))
-        functions = (fn.__call__, fn.__init__) if isinstance(fn, type) else (fn, None)  # type: ignore[misc]
-        for part, function, skipped_count, args, kwargs in (
-            ("fn_", functions[0], 1 + isinstance(fn, type), factory.args, factory.kwargs),
-            (
-                "fn_constructor_",
-                functions[1],
-                1,
-                factory.constructor_args,
-                factory.constructor_kwargs,
-            ),
-        ):
+        self._pending.append(_Entry("code", fn := factory.fn))
+        calls: list[tuple[str, Any, int, Any, Any]] = [
+            ("fn_args", fn, 1, factory.args, factory.kwargs)
+        ]
+        if isinstance(fn, type):
+            call, constructor = (inspect.getattr_static(fn, n) for n in ("__call__", "__init__"))
+            calls = [
+                ("fn_args", call, 2, factory.args, factory.kwargs),
+                (
+                    "fn_constructor_args",
+                    constructor,
+                    1,
+                    factory.constructor_args,
+                    factory.constructor_kwargs,
+                ),
+            ]
+        for part, function, skipped_count, args, kwargs in calls:
             if args or kwargs:
-                names = self._add_arguments(kwargs, function, skipped_count, args, kwargs)
-                self.hash_value(f"{part}args", names)
+                self.hash_value(
+                    part, self._add_arguments(kwargs, function, skipped_count, args, kwargs)
+                )
+        self._hash_pending_entries()
+        if attributes := _list_special_attributes(self._definitions, self._names):
+            self._pending.append(_Entry("docstrings or other special attributes", attributes))
+            self._hash_pending_entries()
+        digests = {}
+        for part, digest in self.get_digests().items():
+            owner_ids = [key[0] for key in self._indexes[part.removeprefix(ORDER_PREFIX)]]
+            digests[PartKey(part, tuple(owner_ids or [id(fn)]))] = digest
+        return digests
+
+    def _hash_pending_entries(self) -> None:
         while self._pending:
             self._entry = entry = self._pending.popleft()
             self._record_process_value(entry.part, entry.value)
             self.hash_value(entry.part, entry.value)
-        if self._reads_docstrings:
-            self.hash_value("docstrings", self._docstrings)
-        return {
-            PartKey(
-                part, tuple(key[0] for key in self._indexes[part.removeprefix(ORDER_PREFIX)])
-            ): d
-            for part, d in self.get_digests().items()
-        }
 
     def _add_value(
         self,
@@ -183,7 +194,9 @@ class _StateWalker(ProgramHasher):
         description: list[object] = [len(args), *keywords]
         for name, value in [*zip(names, args, strict=False), *((k, kwargs[k]) for k in keywords)]:
             uses = find_uses(definition if name in declared_names else None)
-            description += self._add_value(name, owner, value, uses, name, "argument")
+            # A mutable argument has the same key in each pipeline that the script builds with it.
+            holder = owner if type(value) in (*SCALAR_TYPES, bytes, tuple, frozenset) else value
+            description += self._add_value(name, holder, value, uses, name, "argument")
         return description
 
     def _list_children(self, value: Any, *, is_sorted: bool) -> list[Any]:
@@ -199,7 +212,7 @@ class _StateWalker(ProgramHasher):
         if description := super()._describe_value(value):
             return description
         if isinstance(value, type | FunctionType):
-            self._docstrings.append(inspect.cleandoc(str(value.__doc__)))
+            self._definitions.append(value)
             if isinstance(value, type):
                 return self._describe_class(value)
             # The name of the stage's own function is compared as the name of the stage.
@@ -220,7 +233,7 @@ class _StateWalker(ProgramHasher):
             description = ["cached function", value.__wrapped__]
             if is_library_module(value.__module__):
                 return description
-            label = f"{value.__name__}.cache"
+            label = f"{getattr(value, '__name__', 'function')}.cache"
             results = sorted(read_mutable_results(value).items(), key=lambda pair: repr(pair[0]))
             return description + self._add_value(label, value, results)
         if isinstance(value, enum.Enum):
@@ -279,8 +292,9 @@ class _StateWalker(ProgramHasher):
 
     def _describe_class(self, cls: type) -> list[Any]:
         description = ["class", cls.__name__, cls.__bases__, type(cls)]
-        # pydantic converts and validates values by the annotations of its fields.
-        members = describe_class(cls) | {"__fields__": vars(cls).get("__pydantic_fields__")}
+        # pydantic and attrs convert and validate values as their fields declare.
+        fields = vars(cls).get("__pydantic_fields__") or vars(cls).get("__attrs_attrs__")
+        members = describe_class(cls) | {"__fields__": fields}
         for name, member in sorted(members.items()):
             is_data = not (name.startswith("__") or hasattr(type(member), "__get__"))
             if is_data and not isinstance(member, enum.Enum if issubclass(cls, enum.Enum) else ()):
@@ -293,7 +307,7 @@ class _StateWalker(ProgramHasher):
         code, namespace = function.__code__, function.__globals__
         node, names = find_definition(code, is_exact=True), list_names(code)
         uses, package = find_uses(node), namespace.get("__package__") or ""
-        self._reads_docstrings |= not names.isdisjoint(["__doc__", "getdoc"])
+        self._names |= names
         source = read_source_file(code.co_filename)
         for name in list_imports(source.code, package) if source else ():
             if name in sys.modules and not is_library_module(name):
@@ -358,6 +372,20 @@ class _StateWalker(ProgramHasher):
                 elif key in variables:
                     description += self._add_value(key, variables, variables[key], uses, name)
         return description
+
+
+def _list_special_attributes(definitions: list[Any], names: set[str]) -> list[object]:
+    """Return the attributes such as `__doc__` and `__version__` that code with `names` may read."""
+    special_names = sorted(n for n in names - {"__module__"} if n[:1] == n[-1:] == "_")
+    attributes: list[object] = [
+        [index, name, vars(definition)[name]]
+        for index, definition in enumerate(definitions)
+        for name in special_names
+        if name != "__doc__" and type(vars(definition).get(name)) in _PLAIN_TYPES
+    ]
+    if names & {"__doc__", "getdoc"}:  # Python 3.13 and later remove the indentation.
+        attributes += [inspect.cleandoc(str(definition.__doc__)) for definition in definitions]
+    return attributes
 
 
 def _is_namespace(value: object) -> bool:
