@@ -122,6 +122,17 @@ def test_copy_of_a_table_erases_only_its_own_objects(run_job, tmp_path, caplog):
     assert f"belong to the table at {table}" in caplog.text
 
 
+def test_table_that_is_moved_back_erases_the_objects_of_its_deletions(run_job, tmp_path):
+    table, moved_table = tmp_path / "table", tmp_path / "moved"
+    run_job("ab")
+    hr.delete_inputs(table.rename(moved_table), ["a"])
+    vacuum_table(moved_table, retention_hours=0)
+
+    vacuum_table(moved_table.rename(table), retention_hours=0)
+
+    assert list_objects(tmp_path / "files") == read_uris(table)
+
+
 def test_vacuum_without_the_mount_forgets_no_deletion(run_job, tmp_path):
     table, root = tmp_path / "table", tmp_path / "files"
     run_job("ab")
@@ -153,9 +164,11 @@ def test_derived_table_erases_the_objects_of_an_input_that_its_source_has_lost(c
 
 
 @pytest.mark.parametrize("old_directory", ["", f"/{'1' * 32}/{'2' * 32}/3"])
-def test_replay_compares_stored_files_by_content_alone(old_directory):
+@pytest.mark.parametrize("convert", [str, str.encode, lambda uri: uri.removeprefix("s3://files/")])
+def test_replay_compares_stored_files_by_content_alone(old_directory, convert):
     def build_outputs(directory, digit):
-        rows = pa.table({"row_index": [0], "image": [f"s3://files{directory}/{digit * 64}.jpg"]})
+        value = convert(f"s3://files{directory}/{digit * 64}.jpg")
+        rows = pa.table({"row_index": [0], "image": [value]})
         return {"input": Output(1, rows)}
 
     old, new_directory = build_outputs(old_directory, "a"), f"/{'4' * 32}/{'2' * 32}"

@@ -56,6 +56,7 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
     )
     input_ids = list(compress(input_ids, states.outcomes <= Outcome.NONE))
     uris: list[str] = []
+    is_complete = True
     for owner in list_owners(table) if input_ids else ():
         if _resolve_uri(owner.table_uri) != _resolve_uri(table.uri):
             logger.warning(
@@ -63,6 +64,7 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
                 "deletion there, or move this table back if it is that table.",
                 *(owner.root_uri, owner.name, owner.table_uri),
             )
+            is_complete = False
             continue
         if owner.root_uri.startswith("/"):
             SharedDirectory(owner.root_uri, table).check_marker()
@@ -71,7 +73,7 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
         uris += (f"{owner.root_uri}/{path}" for path in paths)
         if not dry_run:
             root.delete(paths)
-    if not dry_run:
+    if is_complete and not dry_run:
         table.delete(expired_paths)
     return uris
 

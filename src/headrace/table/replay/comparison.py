@@ -173,6 +173,8 @@ def _measure_distances(
 
 
 def _are_equal(old: object, new: object) -> bool:
+    if isinstance(old, bytes) and isinstance(new, bytes):
+        old, new = old.decode("latin-1"), new.decode("latin-1")
     if isinstance(old, str) and isinstance(new, str):
         return remove_ownership(old) == remove_ownership(new)
     return old == new

@@ -19,7 +19,7 @@ from headrace.table.delta.table_store import TableStore
 
 _OWNER_DIRECTORY = f"{STORED_FILE_DIRECTORY}/owners"
 _GENERATION_DIRECTORY = f"{STORED_FILE_DIRECTORY}/generations"
-_OWNERSHIP_PATTERN = re.compile(r"/[0-9a-f]{32}/[0-9a-f]{32}(?:/\d+)?(?=/[0-9a-f]{64})")
+_OWNERSHIP_PATTERN = re.compile(r"[0-9a-f]{32}/[0-9a-f]{32}/(?:\d+/)?(?=[0-9a-f]{64})")
 
 
 class Owner(msgspec.Struct, frozen=True):
