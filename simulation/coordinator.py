@@ -88,6 +88,8 @@ class CoordinatorHost(Host):
         self._machine.check_invariants()
         if isinstance(event, events.RunOpened) and not event.snapshot.is_audited:
             self._run_operation(event.job_id, self._audit_manifest)
+        if isinstance(event, events.RunOpened) and event.snapshot.needs_sample:
+            self._run_operation(event.job_id, self._select_sample)
         for command in issued:
             self._execute_command(command)
 
@@ -137,6 +139,10 @@ class CoordinatorHost(Host):
                     self._copies[task] = outcome.file
                 if not self._awaited_tasks:
                     self._run_operation(job_id, self._apply_commit)
+            case commands.CompareOutputs(job_id):
+                self._run_operation(job_id, partial(self._compare_outputs, command))
+            case commands.ApplyVerdict():
+                raise AssertionError(f"replay: an unchanged pipeline was refused: {command}")
             case commands.FinishRun(job_id):
                 self._finish_when_idle(job_id)
             case commands.CloseRun():
@@ -182,6 +188,14 @@ class CoordinatorHost(Host):
     def _audit_manifest(self, job_id: str) -> _EventBuilder:
         duplicates = self._world.table.audit_manifest(self._epoch)
         return lambda now_s: events.AuditFinished(now_s, job_id, duplicates)
+
+    def _select_sample(self, job_id: str) -> _EventBuilder:
+        row_counts = self._world.table.select_sample()
+        return lambda now_s: events.SampleSelected(now_s, job_id, list(row_counts), row_counts)
+
+    def _compare_outputs(self, command: commands.CompareOutputs, job_id: str) -> _EventBuilder:
+        differences = self._world.table.compare_outputs(command)
+        return lambda now_s: events.OutputsCompared(now_s, job_id, command.request_id, differences)
 
     def _apply_commit(self, job_id: str) -> _EventBuilder:
         assert self._commit is not None

@@ -7,10 +7,16 @@ from typing import NamedTuple
 
 from pyroaring import BitMap, FrozenBitMap
 
-from headrace.coordinator.commands import Commit
-from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.commands import Commit, CompareOutputs
+from headrace.coordinator.events import Differences, RunSnapshot
 from headrace.errors import FencedError
-from headrace.protocol.messages.outcome import Bundle, DataFile, pack_input_ids, unpack_input_ids
+from headrace.protocol.messages.outcome import (
+    Bundle,
+    DataFile,
+    OutputFiles,
+    pack_input_ids,
+    unpack_input_ids,
+)
 from headrace.protocol.messages.rewrite import (
     ReplacementGroup,
     RewriteFailure,
@@ -121,7 +127,35 @@ class Table:
             ],
             committed_count=len(job_positions & self.outputs),
             job_errors=job_positions & self.errors,
+            needs_sample=bool(self.outputs),
         )
+
+    def select_sample(self) -> dict[int, int]:
+        """Return the number of rows of some outputs that have any."""
+        row_counts = {key: len(self._read_rows(key, None) or ()) for key in self.outputs}
+        return dict([item for item in row_counts.items() if item[1]][:16])
+
+    def compare_outputs(self, command: CompareOutputs) -> Differences | None:
+        differences: Differences = {}
+        for position, new_files in command.new.items():
+            pair = (command.old[position], new_files)
+            old_rows, new_rows = (self._read_rows(position, files) for files in pair)
+            if old_rows is None or new_rows is None:
+                return None
+            is_prefix = any(files and files.is_prefix for files in pair)
+            row_count = min(len(old_rows), len(new_rows)) if is_prefix else None
+            if old_rows[:row_count] != new_rows[:row_count]:
+                differences[("value",)] = f"input {position} has {new_rows}, not {old_rows}"
+        return differences
+
+    def _read_rows(self, position: int, files: OutputFiles | None) -> list[Row] | None:
+        """Return the rows in `files`, or else the committed ones. None if a file is gone."""
+        if files is None:
+            return self._scenario.compute_rows(position, len(self._scenario.stages) - 1)
+        if not self.files.keys() >= set(files.paths):
+            return None
+        rows = (row for path in files.paths for row in self.files[path].rows)
+        return [row for row in rows if row.position == position]
 
     def check_epoch(self, epoch: int) -> None:
         if epoch != self._epoch:

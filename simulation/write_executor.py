@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
@@ -39,7 +40,7 @@ class WriteExecutor(Executor):
                 self.status.begin_step(0)
                 yield self.clock.draw_latency(_TASK_S)
                 for segment in message.segments:
-                    self._add_segment(segment)
+                    self._add_segment(segment, is_replay=segment.attempt_id in message.control_ids)
                 self.finish_task(message)
             case protocol.DiscardAttempts(attempt_ids):
                 for attempt_id in attempt_ids:
@@ -54,13 +55,17 @@ class WriteExecutor(Executor):
                     lambda: protocol.RewriteDone(task_id, self._table.rewrite_file(task))
                 )
 
-    def _add_segment(self, segment: Segment) -> None:
+    def _add_segment(self, segment: Segment, *, is_replay: bool) -> None:
         attempt_id = segment.attempt_id
         self._segments[attempt_id].append((segment.path, self.host.arena.read_rows(segment)))
         if self._trackers[attempt_id].add(segment.path):
             del self._trackers[attempt_id]
             rows = [row for _, rows in sorted(self._segments.pop(attempt_id)) for row in rows]
-            self._whole_attempts[attempt_id] = (segment.position, rows)
+            attempts = {attempt_id: (segment.position, rows)}
+            if is_replay:
+                self._start_upload(lambda: replace(self._write_bundle(attempts), is_replay=True))
+            else:
+                self._whole_attempts |= attempts
 
     def _close_bundle(self) -> None:
         if self._whole_attempts:

@@ -46,6 +46,8 @@ class SendLease(Struct):
     run_id: str
     positions: BitMap
     max_row_bytes: float = math.inf
+    # For a repeated replay: vary what the table does not know about the inputs' source rows.
+    is_repetition: bool = False
 
 
 class CloseConnection(Struct):
@@ -130,14 +132,21 @@ class FinishRewrite(Struct):
 
 
 class CompareOutputs(Struct):
-    """Compare one or two runs of the replay sample, by position, with the stored outputs.
-
-    With `is_final`, a difference applies the job's `on_change` to the table.
-    """
+    """Compare two outputs of each position. None stands for that of the table's sample."""
 
     job_id: str
-    runs: list[dict[int, OutputFiles]]
-    is_final: bool
+    request_id: int
+    old: dict[int, OutputFiles | None]
+    new: dict[int, OutputFiles]
+    # Also omit the columns that may hold the day on which they were computed.
+    ignores_calendar: bool
+
+
+class ApplyVerdict(Struct):
+    """Apply the job's `on_change` to the differences that its replay has found."""
+
+    job_id: str
+    differences: tuple[str, ...]
 
 
 class FinishRun(Struct):
@@ -176,6 +185,7 @@ Command = (
     | Commit
     | FinishRewrite
     | CompareOutputs
+    | ApplyVerdict
     | FinishRun
     | AbortRun
     | CloseRun
@@ -198,13 +208,20 @@ class Outbox:
             self.add_command(SendMessage(self.connection_ids[worker_id], message))
 
     def send_lease(
-        self, worker: WorkerSpec, run_id: str, positions: BitMap, *, is_requested: bool = False
+        self,
+        worker: WorkerSpec,
+        run_id: str,
+        positions: BitMap,
+        *,
+        is_requested: bool = False,
+        is_repetition: bool = False,
     ) -> None:
         """Send inputs. Their large rows are included only if the worker has requested them."""
         connection_id = self.connection_ids[worker.worker_id]
         share = MAX_ROW_SHARE if is_requested else MAX_UNREQUESTED_ROW_SHARE
         max_row_bytes = max(share * worker.memory_bytes, LEASE_MESSAGE_BYTES)
-        self.add_command(SendLease(connection_id, run_id, positions.copy(), max_row_bytes))
+        lease = SendLease(connection_id, run_id, positions.copy(), max_row_bytes, is_repetition)
+        self.add_command(lease)
 
     def take_commands(self) -> list[Command]:
         commands, self._commands = self._commands, []

@@ -13,6 +13,11 @@ from headrace.protocol.messages.status import JobStatus
 
 TICK_INTERVAL_S = 0.1
 
+# The name of a column, followed by the names of nested fields.
+FieldPath = tuple[str, ...]
+# A description of each field in which two outputs differ.
+Differences = dict[FieldPath, str]
+
 
 class RunSnapshot(Struct, kw_only=True):
     """The state of a job's manifest and table at the moment when they were opened."""
@@ -34,6 +39,8 @@ class RunSnapshot(Struct, kw_only=True):
     is_audited: bool = True
     # True if `SampleSelected` follows. Nothing is committed until the sample has been replayed.
     needs_replay: bool = False
+    # True if `SampleSelected` follows only for the checks of workers, as after a restart.
+    needs_sample: bool = False
     # What this job committed before the coordinator restarted.
     committed_count: int = 0
     job_errors: BitMap = field(default_factory=BitMap)
@@ -113,17 +120,26 @@ class AuditFinished(TimedEvent):
 
 
 class SampleSelected(TimedEvent):
-    """The second result of an `OpenRun` whose snapshot needs replay."""
+    """The second result of an `OpenRun` whose snapshot needs a replay or a sample."""
 
     job_id: str
     positions: list[int]
+    # By position: the number of stored rows, if there are any.
+    row_counts: dict[int, int] = {}
 
 
 class OutputsCompared(TimedEvent):
-    """The result of `CompareOutputs`: a description of each column that differs."""
+    """The result of `CompareOutputs`. `differences` is None if a file could not be read."""
 
     job_id: str
-    differences: list[str]
+    request_id: int
+    differences: Differences | None
+
+
+class VerdictApplied(TimedEvent):
+    """The result of an `ApplyVerdict` that does not refuse the job."""
+
+    job_id: str
 
 
 class LeaseMeasured(TimedEvent):
@@ -194,6 +210,7 @@ JobEvent = (
     | AuditFinished
     | SampleSelected
     | OutputsCompared
+    | VerdictApplied
     | LeaseMeasured
     | RewritesRequested
     | CommitFinished

@@ -238,8 +238,8 @@ class Coordinator:
                 self._start_run(self._open_jobs[job.job_id], event.snapshot)
             case events.AuditFinished():
                 self._get_run(job).finish_audit(event.duplicates)
-            case events.SampleSelected() | events.OutputsCompared():
-                self._get_run(job).replay.handle_event(event)
+            case events.SampleSelected() | events.OutputsCompared() | events.VerdictApplied():
+                self._get_run(job).handle_replay_event(event)
             case events.LeaseMeasured():
                 self._get_run(job).scheduler.set_record_size(event.record_bytes)
             case events.RewritesRequested():

@@ -1,6 +1,7 @@
 """One job on its open manifest and table: routes worker messages, and decides when it ends."""
 
 import math
+from functools import partial
 from itertools import filterfalse
 from typing import assert_never
 
@@ -19,12 +20,16 @@ from headrace.coordinator.commit.outcomes import OutcomeArbiter
 from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.commit.replacements import ReplacementBuffer
-from headrace.coordinator.commit.replay import Replay
 from headrace.coordinator.commit.rewrites import RewriteLeases
 from headrace.coordinator.commit.type_conflicts import TypeConflicts
-from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.events import OutputsCompared, RunSnapshot, SampleSelected, VerdictApplied
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.observer import report_hang
+from headrace.coordinator.replay.job_replay import JobReplay
+from headrace.coordinator.replay.routes import RoutePlanner
+from headrace.coordinator.replay.samples import Sample
+from headrace.coordinator.replay.trial import TrialContext
+from headrace.coordinator.replay.worker_checks import WorkerChecks
 from headrace.coordinator.scheduling.concurrency import SHARE_EXPIRY_S, CallLimits
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
@@ -141,13 +146,19 @@ class Run:
         for record, absence_s in job.history.list_expected_workers():
             self._outcomes.oversize.departed.add_worker(record, time_s - absence_s)
         self._is_audited = snapshot.is_audited
-        self.replay = Replay(
+        routes = RoutePlanner(self._hosts, self.scheduler)
+        self._trials = TrialContext(
+            job.job_id, snapshot.input_count, self._hosts, routes, self._controls, outbox, time_s
+        )
+        self.replay = JobReplay(job, self._trials, snapshot, len(progress.initial_positions))
+        self._checks = WorkerChecks(
             job,
-            self._controls,
-            self.scheduler,
-            outbox,
-            input_count=len(progress.initial_positions),
-            snapshot=snapshot,
+            self._trials,
+            self._limits,
+            self.replay,
+            snapshot,
+            admit_worker=self._admit_worker,
+            exclude_worker=partial(self._exclude_worker, is_temporary=True),
         )
         # Bundles that await the audit, with their workers' ids.
         self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
@@ -176,12 +187,19 @@ class Run:
         return bool(self.leases.outstanding) or self.replay.is_running
 
     def add_worker(
-        self, spec: WorkerSpec, positions: BitMap, time_s: float, *, has_module_archive: bool
+        self,
+        spec: WorkerSpec,
+        registration: control.Register | None,
+        time_s: float,
+        *,
+        has_module_archive: bool,
     ) -> None:
-        """Start the run on a worker, which already holds `positions`."""
+        """Start the run on a worker. One with a `registration` has it, perhaps provisionally."""
         if spec.worker_id in self._job.exclusions:
             self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
             return
+        positions = registration.positions if registration else BitMap()
+        admission = self._checks.add_worker(spec, registration.admission if registration else None)
         start = control.StartRun(
             self.run_id,
             self._spec.stages,
@@ -191,6 +209,7 @@ class Run:
             self._outcomes.schema,
             time_s - self._progress.start_time_s,
             self._job.job_id,
+            admission,
         )
         self._outbox.send_message(spec.worker_id, start)
         if not self._membership.workers:
@@ -209,6 +228,7 @@ class Run:
         if positions:
             end_s = time_s + RECOVERY_EXTENSION_PER_WORKER_S * len(self._membership.workers)
             self._recovery_end_s = max(self._recovery_end_s, min(end_s, self._recovery_deadline_s))
+        self._restart_if_unchecked(spec.worker_id, time_s)
 
     def expect_worker(self, spec: WorkerSpec, departure_s: float) -> None:
         """Note that a worker has left or is excluded, so that oversized inputs wait for it."""
@@ -281,7 +301,18 @@ class Run:
     def finish_commit(self, errors: list[ErrorEntry]) -> None:
         if self._commits.is_checking_types:
             self._outcomes.reject_conflicting_inputs()
-        self._progress.record_commit(self._commits.finish_commit(), errors)
+        bundles = self._commits.finish_commit()
+        self._progress.record_commit(bundles, errors)
+        self._checks.recent_outputs.record_commit(bundles)
+
+    def handle_replay_event(self, event: SampleSelected | OutputsCompared | VerdictApplied) -> None:
+        if isinstance(event, SampleSelected):
+            self.replay.sample = Sample(event.positions, event.row_counts)
+            self._checks.request_advance()
+        elif isinstance(event, OutputsCompared):
+            self._trials.handle_comparison(event)
+        else:
+            self.replay.finish_verdict()
 
     def request_stop(self, state: JobState, message: str, time_s: float) -> None:
         """Accept no more outcomes, and end in `state` once the accepted ones are committed."""
@@ -296,6 +327,9 @@ class Run:
             self._pairing.invalidate_routes()
             for worker_id in self._membership.workers_by_stage[0]:
                 self.scheduler.set_share(worker_id, self._limits.has_share(worker_id, 0))
+            for worker_id in self._checks.list_partly_checked_workers():
+                self._restart_if_unchecked(worker_id, time_s)
+        self._checks.request_advance()
         self._quarantine.handle_tick(time_s)
         self._outcomes.oversize.handle_tick(time_s)
         self.has_only_oversized_inputs |= self.awaits_larger_worker
@@ -310,8 +344,11 @@ class Run:
 
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
-        if self.replay.is_running and self._result is None and time_s >= self._recovery_end_s:
-            self.replay.advance(time_s, is_complete=not self.leases.outstanding)
+        if self._has_inputs_to_run and self._result is None and time_s >= self._recovery_end_s:
+            self._trials.time_s = time_s
+            self._checks.advance()
+            self._pairing.set_paused(self._checks.is_awaited)
+            self.replay.advance(is_complete=not self.leases.outstanding)
         if self._held_reports and self._may_commit:
             reports, self._held_reports = self._held_reports, {}
             for worker_id, report in reports.values():
@@ -383,6 +420,8 @@ class Run:
                 status = replace(status, message=_AUDITING)
             elif self.replay.is_running:
                 status = replace(status, message=_REPLAYING)
+            elif self.leases.outstanding and (wait := self._checks.describe_wait()):
+                status = replace(status, message=wait[0], is_waiting=status.is_waiting or wait[1])
             elif message := self._outcomes.oversize.describe_wait():
                 status = replace(status, message=message, is_waiting=True)
         status = replace(
@@ -391,7 +430,9 @@ class Run:
             pending_rewrite_count=0 if status.has_ended else self.rewrites.pending_count,
             finished_rewrite_count=self.rewrites.finished_count,
         )
-        status = replace(status, message=status.message or self.replay.notice)
+        status = replace(
+            status, message=status.message or self.replay.notice or self._checks.notice
+        )
         return self._progress.fill_status(status, time_s)
 
     def get_worker_status(self, spec: WorkerSpec) -> WorkerStatus:
@@ -401,7 +442,8 @@ class Run:
             used_bytes=heartbeat.used_bytes if heartbeat else 0,
             peak_bytes=heartbeat.peak_bytes if heartbeat else 0,
             leased_count=len(self.leases.get_positions(spec.worker_id)),
-            fault=self._job.exclusions.get_fault(spec.worker_id),
+            fault=self._job.exclusions.get_fault(spec.worker_id)
+            or self._checks.get_fault(spec.worker_id),
         )
 
     def _handle_heartbeat(
@@ -448,10 +490,7 @@ class Run:
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
         bundle = report.bundle
-        if self.replay.is_running and (replayed := self.replay.record_bundle(bundle, time_s)):
-            if replayed == bundle.positions:
-                return  # Without an answer, the worker repeats it to the next coordinator.
-            report = replace(report, bundle=bundle.select_inputs(bundle.positions - replayed))
+        self.replay.record_bundle(bundle, time_s)
         if not self._is_audited:
             self._held_reports[bundle.bundle_id] = (worker_id, report)
             return
@@ -464,10 +503,24 @@ class Run:
         if spec and worker_id not in self._job.exclusions:
             self._hosts.expect_return(spec, time_s)
         self._membership.remove_worker(worker_id)
+        self._checks.remove_worker(worker_id)
         self.rewrites.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
         self._controls.remove_worker(worker_id, time_s)
+
+    def _admit_worker(self, worker_id: str, admission: control.Admission) -> None:
+        self._outbox.send_message(worker_id, control.AdmitWorker(self.run_id, admission))
+        self.scheduler.resume_worker(worker_id, "check")
+        self._pairing.invalidate_routes()
+
+    def _restart_if_unchecked(self, worker_id: str, time_s: float) -> None:
+        """Let a worker join again before it learns of a share of a stage that it has never run."""
+        if self._checks.has_unchecked_share(worker_id):
+            spec = self._membership.workers[worker_id]
+            self._evict_worker(worker_id, time_s)
+            self._outbox.send_message(worker_id, control.StopRun(self.run_id))
+            self.add_worker(spec, None, time_s, has_module_archive=False)
 
     def _expects_larger_writer(self, memory_bytes: int) -> bool:
         write_index = len(self._spec.stages) - 1
@@ -516,8 +569,8 @@ class Run:
         return [stage for stage in stages if stage.kind == "write" and self.rewrites.pending_count]
 
     def _find_job_fault(self, time_s: float) -> str | None:
-        if self.replay.fault:
-            return self.replay.fault
+        if fault := self.replay.fault or self._checks.fault:
+            return fault
         has_work = self._has_inputs_to_run or self.rewrites.pending_count
         if has_work and (message := self._find_unserved_stage(time_s)):
             return message

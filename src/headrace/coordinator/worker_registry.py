@@ -6,7 +6,6 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
-from pyroaring import BitMap
 
 from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.coordinator.commands import CloseConnection, Outbox
@@ -185,7 +184,7 @@ class WorkerRegistry:
         for departure in self._departures:
             open_job.run.expect_worker(*departure)
         for worker in open_job.workers.values():
-            self._join_run(worker, open_job, BitMap(), time_s, has_code=True)
+            self._join_run(worker, open_job, None, time_s, has_code=True)
         self.resolve_registrations(time_s)
 
     def readmit_workers(self, open_job: OpenJob, time_s: float) -> None:
@@ -261,7 +260,7 @@ class WorkerRegistry:
         for open_job in self._open_jobs.values():
             if open_job.run and registration.run_id in (open_job.run.run_id, open_job.job.job_id):
                 worker.deferred_registration = None
-                self._join_run(worker, open_job, registration.positions, time_s, has_code=True)
+                self._join_run(worker, open_job, registration, time_s, has_code=True)
                 return
         if all(open_job.run for open_job in self._open_jobs.values()):
             self._stop_reported_run(worker, registration)
@@ -273,7 +272,7 @@ class WorkerRegistry:
 
     def _attach_worker(self, worker: Worker, open_job: OpenJob, time_s: float) -> None:
         if open_job.run:
-            self._join_run(worker, open_job, BitMap(), time_s, has_code=False)
+            self._join_run(worker, open_job, None, time_s, has_code=False)
             return
         open_job.add_worker(worker)
         job_id, spec = open_job.job.job_id, open_job.job.spec
@@ -284,7 +283,13 @@ class WorkerRegistry:
         self._outbox.send_message(worker.spec.worker_id, provisional_run)
 
     def _join_run(
-        self, worker: Worker, open_job: OpenJob, positions: BitMap, time_s: float, *, has_code: bool
+        self,
+        worker: Worker,
+        open_job: OpenJob,
+        registration: control.Register | None,
+        time_s: float,
+        *,
+        has_code: bool,
     ) -> None:
         assert open_job.run is not None
         worker.last_message_s = time_s
@@ -292,7 +297,7 @@ class WorkerRegistry:
         if worker.spec.worker_id not in open_job.job.exclusions:
             open_job.job.history.add_worker(worker.spec)
         open_job.observer.record_arrival(worker.spec.worker_id, time_s)
-        open_job.run.add_worker(worker.spec, positions, time_s, has_module_archive=has_code)
+        open_job.run.add_worker(worker.spec, registration, time_s, has_module_archive=has_code)
         messages, worker.deferred_messages = worker.deferred_messages, []
         for message in messages:
             self.handle_message(worker, message, time_s)

@@ -84,7 +84,13 @@ class WriteRunner:
     def _write_task(self, task: RunTask) -> None:
         context = self._context
         context.status.begin_step(0)
-        for segments in _group_single_rows(task.segments):
+        own_segments = task.segments
+        if task.control_ids:  # No other control than a replay reaches the writer.
+            own_segments = [s for s in task.segments if s.attempt_id not in task.control_ids]
+            for segment in task.segments:
+                if segment.attempt_id in task.control_ids:
+                    self._write_segment(segment, is_replay=True)
+        for segments in _group_single_rows(own_segments):
             if len(segments) < _MIN_STRIDED_ROWS or not self._write_single_rows(segments):
                 for segment in segments:
                     self._write_segment(segment)
@@ -92,14 +98,19 @@ class WriteRunner:
         context.retain_abandoned()
         context.finish_task(task)
 
-    def _write_segment(self, segment: Segment) -> None:
+    def _write_segment(self, segment: Segment, *, is_replay: bool = False) -> None:
         try:
             records = list(self._context.read_records(segment))
         except ProtocolError as error:
             self._context.fail_attempt(segment.attempt_id, error)
         else:
             self._writer.add_segment(
-                segment.attempt_id, segment.position, segment.input_id, segment.path, records
+                segment.attempt_id,
+                segment.position,
+                segment.input_id,
+                segment.path,
+                records,
+                is_replay=is_replay,
             )
 
     def _write_single_rows(self, segments: list[Segment]) -> bool:

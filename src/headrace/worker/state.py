@@ -189,6 +189,7 @@ class WorkerState:
                 self._bundles.set_schema(event.schema)
                 if not self._context.is_draining:
                     self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
+                    self._lease_buffer.set_paused(event.is_paused)
                     self._lease_buffer.set_writer(event.writer, event.draining_writer_id)
                     self._heartbeat_interval_s = event.heartbeat_interval_s
                     self._bundles.min_age_s = event.min_bundle_age_s
@@ -289,8 +290,7 @@ class WorkerState:
     def _register_again(self) -> None:
         context = self._context
         context.call_shares.record_reconnection(context.now_s)
-        # A new coordinator starts the replay again.
-        self._flow.has_seen_fresh_replay = self._flow.has_renewed_executors = False
+        self._flow.renewal_ids.clear()  # A new coordinator uses the same ids again.
         self._lease_buffer.register_inputs(self._bundles.held_positions)
         if context.is_draining:
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))

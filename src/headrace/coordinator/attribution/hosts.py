@@ -88,6 +88,7 @@ class StageHosts:
             worker_id in self.membership.workers_by_stage[stage_index]
             and self.has_share(worker_id, stage_index)
             and worker_id not in self._scheduler.isolating_ids
+            and worker_id not in self.membership.candidate_ids
         )
 
     def find_other_hosts(self, worker_id: str, stage_count: int) -> dict[int, str]:

@@ -3,9 +3,10 @@
 import json
 import pickle
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import cache, cached_property, partial
+from functools import cache, cached_property, lru_cache, partial
 from itertools import compress, islice
 
 import pyarrow as pa
@@ -13,20 +14,26 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.commit.replay import MAX_STORED_INPUT_COUNT
+from headrace.coordinator.commands import CompareOutputs
+from headrace.coordinator.events import Differences
+from headrace.coordinator.replay.samples import MAX_STORED_INPUT_COUNT
 from headrace.errors import StorageError, TableError
 from headrace.protocol.messages.job import InputRecord, JobSpec, compute_name_checksum
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
 from headrace.protocol.messages.source import ResultSource, WebDatasetSource
 from headrace.sources.manifest import Manifest
 from headrace.storage.reachability import read_object_digests
+from headrace.storage.uri import redact_text
 from headrace.table.commit.committer import TableCommitter
 from headrace.table.delta.table_store import TableStore
 from headrace.table.reading.data_files import build_file_schema
+from headrace.table.replay.comparison import Output, compare_outputs
 from headrace.table.replay.samples import (
+    MAX_CONCURRENT_READS,
     SAMPLE_COUNT,
     ReplaySample,
     find_updated_files,
+    read_output,
     select_candidates,
     select_rare_inputs,
 )
@@ -65,7 +72,10 @@ class ReplayInputs:
         self._unlisted_inputs: dict[int, StoredInput] = {}
         # Some inputs with rows that this run has committed.
         self._positions_with_rows = BitMap()
-        self._has_saved = self._has_compared = False
+        self._has_saved = False
+        # Many workers are compared with the same committed outputs.
+        self._read_output = lru_cache(2 * SAMPLE_COUNT)(partial(read_output, store))
+        self._get_input_id = lru_cache(4 * SAMPLE_COUNT)(self._find_input_id)
         self._stores_inputs = not (
             spec.name_checksums is None or isinstance(spec.source, _UNSTORED_SOURCES)
         )
@@ -78,8 +88,14 @@ class ReplayInputs:
             self._unlisted_inputs = dict(positions)
         return bool(self._unlisted_inputs)
 
-    def select_sample(self, outputs: BitMap) -> list[int]:
-        """Return the positions of the committed inputs that the job should replay."""
+    def select_sample(self, outputs: BitMap) -> tuple[list[int], dict[int, int]]:
+        """Return the committed inputs that the job should replay, and their nonzero row counts."""
+        positions = self._select_positions(outputs)
+        assert self._sample is not None
+        stored = self._sample.stored_outputs
+        return positions, {key: stored[key].row_count for key in positions if stored[key].row_count}
+
+    def _select_positions(self, outputs: BitMap) -> list[int]:
         rare_positions = self._find_rare_inputs(outputs)
         for count in _CANDIDATE_COUNTS:
             input_ids = self._list_candidates(select_candidates(outputs, count) | rare_positions)
@@ -98,39 +114,54 @@ class ReplayInputs:
             or sample.versions[position] == item.version
         ]
 
-    def list_differences(self, runs: list[dict[int, OutputFiles]]) -> list[str]:
-        assert self._sample is not None
-        self._has_compared = True
-        volatile_columns = list(self._spec.volatile_columns)
-        unlisted_ids = [
-            item.input_id for key, item in self._unlisted_inputs.items() if key in runs[0]
-        ]
-        if unlisted_ids and (schema := self._committer.schema):
-            volatile_columns += _list_calendar_columns(schema)
-        return self._sample.list_differences(
-            runs,
-            volatile_columns,
-            unlisted_ids=unlisted_ids,
-            may_deduplicate=self._spec.may_deduplicate,
+    def compare_outputs(self, command: CompareOutputs) -> Differences | None:
+        """Return None if a file cannot be read. Several threads may call this at once."""
+        try:
+            old, new = self._read_outputs(command.old), self._read_outputs(command.new)
+        except (StorageError, TableError):
+            return None  # VACUUM deletes the files of a replay, and those that were compacted.
+        # A prefix stands for any output that is at least as long.
+        for files, outputs, others in ((command.old, old, new), (command.new, new, old)):
+            for position in (key for key, item in files.items() if item and item.is_prefix):
+                row_count = max(outputs[position].row_count, others[position].row_count)
+                outputs[position] = outputs[position]._replace(row_count=row_count)
+        unlisted_positions = new.keys() & self._unlisted_inputs
+        if self._sample and None in command.old.values():
+            for position in self._sample.list_dropped_inputs(new, unlisted_positions):
+                del new[position]
+        ignored_columns = set(self._spec.volatile_columns)
+        if unlisted_positions or command.ignores_calendar:
+            for output in (*old.values(), *new.values()):
+                ignored_columns.update(_list_calendar_columns(output.rows.schema))
+        differences = compare_outputs(
+            {self._get_input_id(position): output for position, output in old.items()},
+            {self._get_input_id(position): output for position, output in new.items()},
         )
+        return {
+            path: redact_text(text)
+            for path, text in differences.items()
+            if ignored_columns.isdisjoint(path[:1])
+        }
 
-    def read_unlisted_inputs(self, positions: BitMap) -> list[InputRecord]:
-        """Omitted columns differ in the second run, so what depends on them counts as random."""
+    def read_unlisted_inputs(self, positions: BitMap, is_repetition: bool) -> list[InputRecord]:
+        """Omitted columns differ in a repetition, so what depends on them counts as random."""
         return [
-            item.build_record(position, uses_substitutes=self._has_compared)
+            item.build_record(position, uses_substitutes=is_repetition)
             for position, item in self._unlisted_inputs.items()
             if position in positions
         ]
 
-    def restore_source_schemas(self, records: list[InputRecord]) -> list[InputRecord]:
+    def restore_source_schemas(
+        self, records: list[InputRecord], is_repetition: bool
+    ) -> list[InputRecord]:
         """Let each input of the sample be read with the source schema of its stored output.
 
-        If that is unknown, the first run has the oldest schema and the second the newest, so what
+        If that is unknown, the first run has the oldest schema and a repetition the newest, so what
         depends on the schema counts as random.
         """
         if self._sample is None or len(schemas := self._source_schemas) < 2:
             return records
-        epochs = dict.fromkeys(self._sample.positions, max(schemas) if self._has_compared else 0)
+        epochs = dict.fromkeys(self._sample.positions, max(schemas) if is_repetition else 0)
         epochs |= self._sample.epochs
 
         def restore_schema(record: InputRecord) -> InputRecord:
@@ -166,18 +197,33 @@ class ReplayInputs:
         columns = build_file_schema(schema).names if schema else []
         read_sample = cache(lambda: self._select_outputs({r.position: r.input_id for r in records}))
 
-        def is_in_output(input_id: str, column: str, value: object) -> bool:
-            return column in columns and read_sample().has_value(input_id, column, value)
+        def is_in_output(position: int, column: str, value: object) -> bool:
+            return column in columns and read_sample().has_value(position, column, value)
 
         inputs = [
             build_stored_input(
-                record, version, self._is_named, partial(is_in_output, record.input_id)
+                record, version, self._is_named, partial(is_in_output, record.position)
             )
             for record, version in zip(records, versions, strict=True)
         ]
         digests = self._read_digests(filter(None, inputs)) if is_final else {}
         stored = [replace(item, object_digest=digests.get(item.uri, "")) for item in inputs if item]
         return [*stored, *self._unlisted_inputs.values()][:MAX_STORED_INPUT_COUNT]
+
+    def _read_outputs(self, outputs: Mapping[int, OutputFiles | None]) -> dict[int, Output]:
+        def read_position(position: int) -> Output:
+            if files := outputs[position]:
+                return self._read_output(self._get_input_id(position), files)
+            assert self._sample is not None
+            return self._sample.stored_outputs[position]
+
+        with ThreadPoolExecutor(MAX_CONCURRENT_READS) as pool:
+            return dict(zip(outputs, pool.map(read_position, outputs), strict=True))
+
+    def _find_input_id(self, position: int) -> str:
+        if item := self._unlisted_inputs.get(position):
+            return item.input_id
+        return self._manifest.read_inputs(BitMap([position]))[0].input_id
 
     def _is_named(self, column: str) -> bool:
         return compute_name_checksum(column) in (self._spec.name_checksums or ())
@@ -251,11 +297,11 @@ class ReplayInputs:
         return schemas if is_unchanged else schemas | {self._committer.epoch: text}
 
 
-def _list_calendar_columns(schema: str) -> list[str]:
-    """Return the columns with which a job of only new inputs may label its week."""
+def _list_calendar_columns(schema: pa.Schema) -> list[str]:
+    """Return the columns that may hold the day or the week in which they were computed."""
     return [
         field.name
-        for field in build_file_schema(schema)
+        for field in schema
         if pa.types.is_temporal(field.type)
         or (_CALENDAR_NAME_PATTERN.search(field.name) and not pa.types.is_floating(field.type))
     ]

@@ -9,13 +9,20 @@ import threading
 import time
 import traceback
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec.structs import replace
 
 from headrace.coordinator import events
-from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Commit, CompareOutputs, SendLease
+from headrace.coordinator.commands import (
+    LEASE_MESSAGE_BYTES,
+    ApplyVerdict,
+    Commit,
+    CompareOutputs,
+    SendLease,
+)
 from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
@@ -36,6 +43,9 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+# Each waits for the store, and a third of a fleet may join at once.
+_MAX_COMPARISON_COUNT = 16
 
 UNRESOLVED_COMMIT = "the store failed during the last commit, which may still take effect"
 
@@ -79,6 +89,7 @@ class RunDriver:
         self.worker_pool = WorkerPool(job_id, handle_event)
         self._table_thread = SerialThread("headrace-table")
         self._manifest_thread = SerialThread("headrace-manifest")
+        self._comparison_slots = asyncio.Semaphore(_MAX_COMPARISON_COUNT)
         self._stop = threading.Event()
         self._storage: RunStorage | None = None
         self._store: TableStore | None = None
@@ -104,15 +115,25 @@ class RunDriver:
         if progress and not snapshot.is_audited:
             event = events.AuditFinished(time.monotonic(), self._job_id, progress.duplicates)
             self._handle_event(event)
-        if snapshot.needs_replay:
-            positions = await self._run_operation(thread, self._get_storage().select_sample)
-            if positions is not None:
-                self._handle_event(events.SampleSelected(time.monotonic(), self._job_id, positions))
+        if not (snapshot.needs_replay or snapshot.needs_sample):
+            return
+        if sample := await self._run_operation(thread, self._get_storage().select_sample):
+            self._handle_event(events.SampleSelected(time.monotonic(), self._job_id, *sample))
 
     async def compare_outputs(self, command: CompareOutputs) -> None:
-        operation = partial(self._get_storage().compare_outputs, command)
-        if (differences := await self._run_operation(self._table_thread, operation)) is not None:
-            self._handle_event(events.OutputsCompared(time.monotonic(), self._job_id, differences))
+        compare = partial(self._get_storage().replay_inputs.compare_outputs, command)
+        async with self._comparison_slots:
+            with closing(SerialThread("headrace-replay")) as thread:
+                results = await self._run_operation(thread, lambda: [compare()])
+        for differences in results or ():
+            arguments = (self._job_id, command.request_id, differences)
+            self._handle_event(events.OutputsCompared(time.monotonic(), *arguments))
+
+    async def apply_verdict(self, command: ApplyVerdict) -> None:
+        apply = partial(self._get_storage().apply_verdict, command.differences)
+        await self._run_operation(self._table_thread, apply)
+        if not self._stop.is_set():
+            self._handle_event(events.VerdictApplied(time.monotonic(), self._job_id))
 
     async def commit_outcomes(self, commit: Commit) -> None:
         operation = partial(self._get_storage().commit_outcomes, commit)
@@ -126,7 +147,9 @@ class RunDriver:
 
     async def read_lease(self, lease: SendLease) -> list[GrantLease]:
         """Return the messages that carry `lease`, or none if the run has stopped."""
-        read = partial(self._get_storage().read_inputs, lease.positions)
+        read = partial(
+            self._get_storage().read_inputs, lease.positions, is_repetition=lease.is_repetition
+        )
         result = await self._run_operation(
             self._manifest_thread,
             lambda: split_records(

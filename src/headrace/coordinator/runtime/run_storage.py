@@ -12,11 +12,11 @@ from pathlib import Path
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.commands import Commit, CompareOutputs
+from headrace.coordinator.commands import Commit
 from headrace.coordinator.commit.input_spool import InputSpool
-from headrace.coordinator.commit.replay import needs_replay
 from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.replay.job_replay import needs_replay
 from headrace.coordinator.runtime.replay_inputs import ReplayInputs
 from headrace.errors import TableError
 from headrace.protocol.messages.job import InputRecord, JobPosition, JobSpec
@@ -91,7 +91,7 @@ class RunStorage:
             cleanup.enter_context(closing(self._inputs))
             self._cleanup = cleanup.pop_all()
         self._versions = VersionCache(self._inputs)
-        self._replay_inputs = ReplayInputs(spec, self.manifest, self.committer, self.store)
+        self.replay_inputs = ReplayInputs(spec, self.manifest, self.committer, self.store)
 
     def load_snapshot(self) -> RunSnapshot:
         """Return the run's initial state. Call `commit_progress` before any other commit."""
@@ -135,8 +135,10 @@ class RunStorage:
         snapshot.needs_replay = is_needed(has_rows=committer.has_rows) or (
             committer.has_outcomes
             and is_needed(has_stored_inputs=True)
-            and self._replay_inputs.load_unlisted_inputs()
+            and self.replay_inputs.load_unlisted_inputs()
         )
+        # The rows that "keep" has accepted may differ, but those of the job itself must not.
+        snapshot.needs_sample = bool(snapshot.committed_count) and committer.has_rows
         return snapshot
 
     def commit_progress(self) -> Progress:
@@ -146,26 +148,23 @@ class RunStorage:
             self.committer.initialize_progress(progress)
         return progress
 
-    def select_sample(self) -> list[int]:
-        """Return the positions of the committed inputs that the job should replay."""
+    def select_sample(self) -> tuple[list[int], dict[int, int]]:
+        """Return the fields of `SampleSelected`."""
         progress = self.commit_progress()
-        return self._replay_inputs.select_sample(progress.outputs - progress.stale)
+        return self.replay_inputs.select_sample(progress.outputs - progress.stale)
 
-    def compare_outputs(self, command: CompareOutputs) -> list[str]:
-        differences = list(map(redact_text, self._replay_inputs.list_differences(command.runs)))
-        if differences and command.is_final:
-            if self._spec.on_change == "error":
-                raise build_refusal(differences)
-            self.committer.invalidate_outcomes()
-        return differences
+    def apply_verdict(self, differences: tuple[str, ...]) -> None:
+        if self._spec.on_change != "reprocess":
+            raise build_refusal(list(differences))
+        self.committer.invalidate_outcomes()
 
-    def read_inputs(self, positions: BitMap) -> list[InputRecord]:
+    def read_inputs(self, positions: BitMap, *, is_repetition: bool = False) -> list[InputRecord]:
         """Return the inputs of a lease, and keep their versions while their blocks are decoded."""
-        unlisted_records = self._replay_inputs.read_unlisted_inputs(positions)
+        unlisted_records = self.replay_inputs.read_unlisted_inputs(positions, is_repetition)
         positions = positions - BitMap(record.position for record in unlisted_records)
         records = self._inputs.read_inputs(positions)
         self._versions.load_versions(positions)
-        return self._replay_inputs.restore_source_schemas(records) + unlisted_records
+        return self.replay_inputs.restore_source_schemas(records, is_repetition) + unlisted_records
 
     def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
         """Commit, and return `commit.errors` as they were stored."""
@@ -186,7 +185,7 @@ class RunStorage:
             self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
         if commit.type_check:
             self.committer.resolve_type_conflicts(self._iterate_processed_inputs, commit.type_check)
-        self._replay_inputs.record_commit(commit.bundles, is_final=commit.is_final)
+        self.replay_inputs.record_commit(commit.bundles, is_final=commit.is_final)
         return errors
 
     def finish_run(self) -> str:

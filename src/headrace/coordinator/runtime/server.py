@@ -266,6 +266,8 @@ class CoordinatorServer:
                 self._drivers[job_id].worker_pool.finish_task(task_id, outcome)
             case commands.CompareOutputs(job_id):
                 self._start_task(self._drivers[job_id].compare_outputs(command))
+            case commands.ApplyVerdict(job_id):
+                self._start_task(self._drivers[job_id].apply_verdict(command))
             case commands.FinishRun(job_id):
                 self._start_task(self._drivers[job_id].finish_run())
             case commands.AbortRun():

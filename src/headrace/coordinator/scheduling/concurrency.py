@@ -50,12 +50,18 @@ class CallLimits:
         # By worker id: the indexes of the stages that it must not run.
         self._disabled_indexes: dict[str, set[int]] = {}
         self._has_disabled_changed = False
+        # By stage index: the workers that get a share as soon as one is free.
+        self._due_ids: dict[int, set[str]] = {index: set() for index in self._shares}
 
     def has_share(self, worker_id: str, stage_index: int) -> bool:
         """Return whether the worker may run the stage, given that it is able to."""
         if (shares := self._shares.get(stage_index)) is None:
             return stage_index not in self._disabled_indexes.get(worker_id, ())
         return worker_id in shares and shares[worker_id].granted_count > 0
+
+    def awaits_share(self, worker_id: str, stage_index: int) -> bool:
+        is_due = worker_id in self._due_ids.get(stage_index, ())
+        return is_due and not self.has_share(worker_id, stage_index)
 
     def has_any_share(self, worker_id: str) -> bool:
         return any(self.has_share(worker_id, index) for index in self._shares)
@@ -90,6 +96,8 @@ class CallLimits:
 
     def add_worker(self, worker_id: str) -> None:
         """Give a worker that was only disconnected its shares back."""
+        for worker_ids in self._due_ids.values():
+            worker_ids.add(worker_id)  # The next rebalancing decides.
         for index, count, _ in self._lost_shares.pop(worker_id, ()):
             self._shares[index][worker_id] = _Share(count, count, is_confirmed=False)
 
@@ -147,6 +155,7 @@ class CallLimits:
         counts = {spec.worker_id: 0 for spec in specs if spec.worker_id in shares}
         specs = [s for s in specs if index not in self._disabled_indexes.get(s.worker_id, ())]
         counts |= _divide_calls(stage, specs[: stage.max_concurrency])
+        self._due_ids[index] = {worker_id for worker_id, count in counts.items() if count}
         for worker_id, count in counts.items():
             share = shares.setdefault(worker_id, _Share())
             count = min(count, max(share.granted_count, share.reserved_count + free_count))

@@ -10,8 +10,9 @@ from typing import Literal
 # revocation: the worker is about to return inputs, or to receive returned ones.
 # oversized:  the worker holds inputs that smaller ones must not take. It still gets leases.
 # concurrency: the worker has no share of the first stage's `max_concurrency`.
+# check:      the worker has yet to match the table's rows.
 SuspensionReason = Literal[
-    "concurrency", "isolation", "failures", "revocation", "oversized", "partition", "stall"
+    "check", "concurrency", "isolation", "failures", "revocation", "oversized", "partition", "stall"
 ]
 
 

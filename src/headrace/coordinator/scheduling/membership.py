@@ -10,6 +10,8 @@ class Membership:
         self.stages = stages
         self.workers: dict[str, WorkerSpec] = {}
         self.workers_by_stage: list[dict[str, WorkerSpec]] = [{} for _ in stages]
+        # Those that run only replays, because they have yet to match the table's rows.
+        self.candidate_ids: set[str] = set()
         self._sorted_by_budget: dict[int, list[WorkerSpec]] = {}
 
     def add_worker(self, spec: WorkerSpec) -> None:

@@ -4,7 +4,7 @@ import math
 import zlib
 from collections import Counter, deque
 from collections.abc import Collection
-from itertools import chain
+from itertools import chain, filterfalse
 
 from headrace.coordinator.commands import Outbox
 from headrace.coordinator.scheduling.concurrency import CallLimits
@@ -59,7 +59,7 @@ class Pairing:
         self._unreachable: dict[str, dict[str, float]] = {}
         self._dynamic_pairs: dict[str, dict[str, float]] = {}
         self._sent: dict[str, AssignPeers] = {}
-        self._is_ending = False
+        self._is_ending = self._is_paused = False
         self._isolating_ids: set[str] = set()
         self._are_routes_stale = False
         self._last_update_s = -math.inf
@@ -82,6 +82,10 @@ class Pairing:
         """Send a change at once, so that it arrives with the round that follows an outage."""
         self._are_routes_stale |= transient_errors != self._transient_errors
         self._transient_errors = transient_errors
+
+    def set_paused(self, is_paused: bool) -> None:
+        self._are_routes_stale |= is_paused != self._is_paused
+        self._is_paused = is_paused
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
         membership = self._membership
@@ -151,6 +155,7 @@ class Pairing:
                 draining_writer_id=previous_id if previous_id in self.draining_ids else None,
                 transient_errors=self._transient_errors,
                 disabled_indexes=self._limits.get_disabled_indexes(worker_id),
+                is_paused=self._is_paused,
             )
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment
@@ -176,7 +181,8 @@ class Pairing:
 
     def _list_consumers(self, stage_index: int) -> dict[str, None]:
         workers = self._membership.workers_by_stage[stage_index]
-        return {key: None for key in workers if self._limits.has_share(key, stage_index)}
+        admitted_ids = filterfalse(self._membership.candidate_ids.__contains__, workers)
+        return {key: None for key in admitted_ids if self._limits.has_share(key, stage_index)}
 
     def _update_hosts(self) -> None:
         for stage_index, previous in self._hosts.items():

@@ -98,6 +98,8 @@ class Scheduler:
             adopted -= self._leases.exclusive
             self._leases.add_lease(spec.worker_id, adopted)
             self._demand.add_worker(spec.worker_id, len(adopted))
+            is_candidate = spec.worker_id in self._membership.candidate_ids
+            self._demand.set_suspended(spec.worker_id, "check", is_candidate)
         if cancelled := reported_positions - adopted:
             self._outbox.send_message(spec.worker_id, CancelInputs(self._run_id, cancelled))
 
@@ -109,7 +111,8 @@ class Scheduler:
         self._speculator.remove_worker(worker_id)
 
     def can_lease(self, worker_id: str) -> bool:
-        return worker_id in self._demand and not self._demand.is_suspended(worker_id, "concurrency")
+        is_admitted = worker_id in self._demand and not self.is_suspended(worker_id, "check")
+        return is_admitted and not self.is_suspended(worker_id, "concurrency")
 
     def accepts_inputs(self, worker_id: str) -> bool:
         is_avoided = worker_id in self.isolating_ids or self.is_suspended(worker_id, "partition")
@@ -251,7 +254,8 @@ class Scheduler:
         self._demand.record_retry(worker_id)
         message = StartControls(self._run_id, group_id, positions, role, options)
         self._outbox.send_message(worker_id, message)
-        self._outbox.send_lease(self._membership.workers[worker_id], self._run_id, positions)
+        spec, is_repetition = self._membership.workers[worker_id], role not in ("control", "replay")
+        self._outbox.send_lease(spec, self._run_id, positions, is_repetition=is_repetition)
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Record outcomes, and cancel them on every holder but `writer_id`."""

@@ -344,6 +344,9 @@ class AssignPeers(RunMessage):
     transient_errors: dict[str, list[str]] = {}
     # The stages whose limit is 0 because the rows that they produce here cannot reach a writer.
     disabled_indexes: frozenset[int] = frozenset()
+    # A stage has only workers that await their check. Rows that wait for it would block those
+    # checks, so all attempts but replays start again afterwards.
+    is_paused: bool = False
 
 
 class CloseLinks(RunMessage):

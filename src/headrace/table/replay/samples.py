@@ -21,7 +21,7 @@ from headrace.table.delta.table_store import TableStore
 from headrace.table.index.lineage import FileLineage
 from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.reading.data_files import match_rows, open_file, read_input_rows
-from headrace.table.replay.comparison import Output, compare_outputs, match_first_row
+from headrace.table.replay.comparison import Output
 from headrace.units import MIB
 
 SAMPLE_COUNT = 16
@@ -29,7 +29,7 @@ SAMPLE_COUNT = 16
 _MAX_CATEGORY_COUNT, _MAX_RARE_COUNT = 16, 4
 # Of a longer output, the later rows are only counted.
 _MAX_COMPARED_BYTES = 4 * MIB
-_MAX_CONCURRENT_READS = 4
+MAX_CONCURRENT_READS = 4
 
 
 class _StoredOutput(NamedTuple):
@@ -70,6 +70,7 @@ class ReplaySample:
         positions: The sample. Its first inputs are the shortest ones of each revision.
         versions: The committed version of each of its inputs, or 0 if it has no output.
         nonempty_count: The number of its inputs that have rows.
+        stored_outputs: The rows of each of its inputs, by position.
         epochs: The epoch that has computed each of those, unless its file was rewritten.
     """
 
@@ -82,8 +83,6 @@ class ReplaySample:
         revisions: Container[int],
         preferred_positions: Container[int] = (),
     ) -> None:
-        self._store = store
-        self._input_ids = candidate_ids
         input_ids = list(candidate_ids.values())
         find_outputs = partial(_find_outputs, store, input_ids)
         outputs = search_index(store, chain, find_outputs, selected_ids=set(input_ids))
@@ -114,77 +113,53 @@ class ReplaySample:
             if (epoch := parse_data_epoch(path)) and epoch == parse_origin(path)
         }
         # They are read now, because compaction and VACUUM may delete their files.
-        self._stored_outputs = self._read_outputs(
-            {
-                key: OutputFiles(schema, tuple(outputs[candidate_ids[key]].row_counts))
-                for key in self.positions
-            }
-        )
+        files = [
+            OutputFiles(schema, tuple(outputs[candidate_ids[key]].row_counts))
+            for key in self.positions
+        ]
+        input_ids = [candidate_ids[key] for key in self.positions]
+        with ThreadPoolExecutor(MAX_CONCURRENT_READS) as pool:
+            stored_outputs = list(pool.map(partial(read_output, store), input_ids, files))
+        self.stored_outputs = dict(zip(self.positions, stored_outputs, strict=True))
 
-    def has_value(self, input_id: str, column: str, value: object) -> bool:
+    def has_value(self, position: int, column: str, value: object) -> bool:
         """Return whether the first stored row of an input of the sample has `value` in `column`."""
-        output = self._stored_outputs.get(input_id)
+        output = self.stored_outputs.get(position)
         return bool(output and output.row_count and output.rows[column][0].as_py() == value)
 
-    def list_differences(
-        self,
-        runs: list[dict[int, OutputFiles]],
-        volatile_columns: Collection[str],
-        *,
-        unlisted_ids: Collection[str] = (),
-        may_deduplicate: bool = False,
-    ) -> list[str]:
-        """Describe the columns in which the first of `runs` differs from the stored outputs.
+    def list_dropped_inputs(
+        self, outputs: Mapping[int, Output], unlisted_positions: Collection[int]
+    ) -> list[int]:
+        """Return the unlisted inputs of the epochs of which none has rows in `outputs`.
 
-        Fields in which a second run differs from the first one are random, and are ignored. All
-        `unlisted_ids` of one epoch may have no rows, because a stage's own data may omit that job's
-        inputs. With `may_deduplicate`, a longer output of one need only have the first stored row.
+        They are not compared, because a stage's own data may omit all inputs of an earlier job.
         """
-        outputs = self._read_outputs(runs[0])
-        ignored_paths: set[tuple[str, ...]] = {(column,) for column in volatile_columns}
-        for repeated_outputs in map(self._read_outputs, filter(None, runs[1:])):
-            ignored_paths.update(compare_outputs(outputs, repeated_outputs))
-            outputs = {input_id: outputs[input_id] for input_id in repeated_outputs}
-        epochs = {self._input_ids[position]: epoch for position, epoch in self.epochs.items()}
-        unlisted_ids = outputs.keys() & unlisted_ids
-        epochs_with_rows = {epochs.get(key) for key in unlisted_ids if outputs[key].row_count}
-        epochs_with_rows.discard(None)
-        for input_id in unlisted_ids:
-            output, stored = outputs[input_id], self._stored_outputs[input_id]
-            may_be_empty = may_deduplicate or epochs.get(input_id) not in epochs_with_rows
-            if may_be_empty and not output.row_count:
-                del outputs[input_id]
-            elif may_deduplicate and output.row_count > stored.row_count:
-                outputs[input_id] = match_first_row(stored, output, ignored_paths)
-        differences = compare_outputs(self._stored_outputs, outputs)
+        epochs = {self.epochs.get(key) for key in unlisted_positions if outputs[key].row_count}
+        epochs.discard(None)
         return [
-            text
-            for path, text in differences.items()
-            if not any(path[: len(ignored)] == ignored for ignored in ignored_paths)
+            key
+            for key in unlisted_positions
+            if not outputs[key].row_count and self.epochs.get(key) not in epochs
         ]
 
-    def _read_outputs(self, outputs: dict[int, OutputFiles]) -> dict[str, Output]:
-        input_ids = [self._input_ids[position] for position in outputs]
-        with ThreadPoolExecutor(_MAX_CONCURRENT_READS) as pool:
-            results = pool.map(self._read_output, input_ids, outputs.values())
-            return dict(zip(input_ids, results, strict=True))
 
-    def _read_output(self, input_id: str, files: OutputFiles) -> Output:
-        id_array, row_count = pa.array([input_id]), 0
-        for path in files.paths:
-            with open_file(self._store, path) as file:
-                row_count += int(match_rows(file, id_array).sum())
-        if not (files.schema and row_count):
-            return Output(0, pa.table({}))
-        tables: list[pa.Table] = []
-        for rows in chain_iterables.from_iterable(
-            read_input_rows(self._store, path, id_array, files.schema) for path in files.paths
-        ):
-            # The copy releases the rows of other inputs that were read with these.
-            tables.append(rows.sort_by("row_index"))
-            if sum(table.nbytes for table in tables) > _MAX_COMPARED_BYTES:
-                break
-        return Output(row_count, pa.concat_tables(tables))
+def read_output(store: TableStore, input_id: str, files: OutputFiles) -> Output:
+    id_array, row_count = pa.array([input_id]), 0
+    for path in files.paths:
+        with open_file(store, path) as file:
+            row_count += int(match_rows(file, id_array).sum())
+    if not (files.schema and row_count):
+        return Output(0, pa.table({}))
+    tables: list[pa.Table] = []
+    for rows in chain_iterables.from_iterable(
+        read_input_rows(store, path, id_array, files.schema) for path in files.paths
+    ):
+        # The copy releases the rows of other inputs that were read with these.
+        tables.append(rows.sort_by("row_index"))
+        size_bytes = sum(table.nbytes for table in tables)
+        if size_bytes > _MAX_COMPARED_BYTES or sum(map(len, tables)) == row_count:
+            break
+    return Output(row_count, pa.concat_tables(tables))
 
 
 def _select_shortest(row_counts: dict[int, int]) -> list[int]:

@@ -96,7 +96,9 @@ class Bundler:
         schema: Schema | None,
         row_group_bytes: int,
         file_limit_bytes: int,
+        is_replay: bool = False,
     ) -> None:
+        self._is_replay = is_replay
         self._events = events
         self._uploader = uploader
         self._open_file = open_file
@@ -114,6 +116,24 @@ class Bundler:
         self._closed_files: CountedFiles = {}
         self._file: DataFileWriter | None = None
         self._file_row_counts: Counter[int] = Counter()
+
+    @contextmanager
+    def open_replay_bundle(self) -> Iterator["Bundler"]:
+        """Yield a bundler for one replay, whose rows share no file and change no schema."""
+        bundler = Bundler(
+            self._events,
+            self._uploader,
+            self._open_file,
+            schema=self._schema,
+            row_group_bytes=self._row_group_bytes,
+            file_limit_bytes=self._file_limit_bytes,
+            is_replay=True,
+        )
+        try:
+            yield bundler
+            bundler.close_bundle()
+        finally:
+            bundler.abort_file()
 
     def add_small_attempts(self, attempts: list[Attempt], chunk: Chunk) -> None:
         """Add one whole attempt, or several with one row each, that fit in one row group."""
@@ -307,7 +327,7 @@ class Bundler:
         schema_json = None if self._schema is None else encode_schema(self._schema)
         bundle = build_bundle(self._input_ids, self._closed_files, schema_json)
         event = BundleWritten(
-            replace(bundle, has_exact_schema=self._is_isolating), self._attempt_ids
+            replace(bundle, has_exact_schema=self._is_isolating), self._attempt_ids, self._is_replay
         )
         self._attempt_ids, self._input_ids, self._closed_files = [], {}, {}
         self._uploader.submit_task(lambda: event)

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -119,8 +120,13 @@ class BundleWriter:
         input_id: str,
         path: SegmentPath,
         records: list[Record],
+        *,
+        is_replay: bool = False,
     ) -> None:
-        """Take ownership of a segment's `records`. Blocks while too many files await the store."""
+        """Take ownership of a segment's `records`. Blocks while too many files await the store.
+
+        A replay gets a bundle of its own, which is uploaded as soon as the attempt is whole.
+        """
         if attempt_id in self._reassembler.rejected_ids:
             return
         self._uploader.wait_for_capacity()
@@ -130,10 +136,12 @@ class BundleWriter:
         except ColumnTypeError as error:
             self._reassembler.reject_attempt(attempt_id, error)
             return
-        if not path and len(chunks) == 1:
-            self._bundler.add_small_attempts([attempt], chunks[0])
-        elif assembly := self._reassembler.add_segment(attempt_id, path, chunks):
-            self._write_assembly(attempt, assembly)
+        own_bundler = self._bundler
+        with own_bundler.open_replay_bundle() if is_replay else nullcontext(own_bundler) as bundler:
+            if not path and len(chunks) == 1:
+                bundler.add_small_attempts([attempt], chunks[0])
+            elif assembly := self._reassembler.add_segment(attempt_id, path, chunks):
+                self._write_assembly(bundler, attempt, assembly)
 
     def add_single_rows(self, attempts: list[Attempt], columns: Columns) -> None:
         """Take ownership of `columns`, in which each row is the whole output of one attempt."""
@@ -218,12 +226,12 @@ class BundleWriter:
             return records
         return conform_records(records, fields)
 
-    def _write_assembly(self, attempt: Attempt, assembly: Assembly) -> None:
+    def _write_assembly(self, bundler: Bundler, attempt: Attempt, assembly: Assembly) -> None:
         try:
             if assembly.size_bytes <= self._row_group_bytes:
-                self._bundler.add_small_attempts([attempt], join_chunks(assembly.read_chunks()))
+                bundler.add_small_attempts([attempt], join_chunks(assembly.read_chunks()))
             else:
-                self._bundler.add_large_attempt(attempt, assembly)
+                bundler.add_large_attempt(attempt, assembly)
         finally:
             assembly.delete_spill()
 

@@ -1,14 +1,14 @@
 """Following attempts from the local writer to their commit."""
 
 import math
-from collections.abc import Iterable
 from typing import Protocol
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.protocol.messages.control import (
-    CONTROL_ROLES,
     MIN_BUNDLE_AGE_S,
+    REPLAY_ROLES,
     ReportBundle,
     ResolveBundle,
     ReturnInputs,
@@ -148,10 +148,8 @@ class BundleTracker:
             or context.now_s - self._open_since_s > age_limit_s
             or len(self._open_ids) > context.max_attempt_count // 4
         ):
-            self._closing_ids |= self._open_ids
+            self._await_upload(self._open_ids)
             self._open_ids.clear()
-            if self._close_requested_s == math.inf:
-                self._close_requested_s, self._close_cpu_s = context.now_s, self._get_writer_cpu()
             self._send_to_writer(CloseBundle())
 
     def handle_writer_message(self, message: BundleWritten | BundleReplaced) -> None:
@@ -167,12 +165,14 @@ class BundleTracker:
         self._remove_attempts(attempt_ids)
         if message.bundle is None:
             self._flow.settle_attempts(attempt_ids, "retry")
+        elif isinstance(message, BundleWritten) and message.is_replay:
+            for attempt in filter(None, map(self._flow.attempts.get, attempt_ids)):
+                files = message.bundle.locate_output(attempt.position)
+                files = replace(files, is_prefix=attempt.is_truncated)
+                self._flow.settle_attempts([attempt.attempt_id], files)
         else:
             self._reported[message.bundle.bundle_id] = (message.bundle, attempt_ids)
             self._context.send_to_coordinator(ReportBundle(self._context.run_id, message.bundle))
-            for attempt in self._find_replays(attempt_ids):
-                files = message.bundle.locate_output(attempt.position)
-                self._flow.settle_attempts([attempt.attempt_id], files)
 
     def handle_resolution(self, message: ResolveBundle) -> None:
         if not message.is_held and (held_bundle := self._held.pop(message.bundle_id, None)):
@@ -217,15 +217,19 @@ class BundleTracker:
     def _get_writer_cpu(self) -> float:
         return sum(item.sample.cpu_s for item in self._pool.executors) if self._pool else 0.0
 
-    def _find_replays(self, attempt_ids: Iterable[int]) -> list[Attempt]:
-        """No other control reaches the writer."""
-        flow = self._flow
-        attempts = [flow.attempts[key] for key in flow.expedited_ids.intersection(attempt_ids)]
-        return [attempt for attempt in attempts if attempt.role in CONTROL_ROLES]
+    def _await_upload(self, attempt_ids: set[int]) -> None:
+        self._closing_ids |= attempt_ids
+        if self._close_requested_s == math.inf:
+            self._close_requested_s, self._close_cpu_s = self._context.now_s, self._get_writer_cpu()
 
     def _record_segments(self, segments: list[Segment]) -> None:
         self.volatile_ids.update([segment.attempt_id for segment in segments])
         whole_attempts = list(filter(None, map(self._flow.mark_written, segments)))
+        if self._flow.expedited_ids and (
+            replay_ids := {a.attempt_id for a in whole_attempts if a.role in REPLAY_ROLES}
+        ):
+            self._await_upload(replay_ids)  # The writer closes the bundle of a replay at once.
+            whole_attempts = [a for a in whole_attempts if a.attempt_id not in replay_ids]
         if not self._open_ids:
             self._open_since_s = self._context.now_s
         self._open_ids.update([attempt.attempt_id for attempt in whole_attempts])

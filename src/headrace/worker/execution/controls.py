@@ -1,16 +1,27 @@
 """The controls that a worker runs for the coordinator, and their results."""
 
 from collections import deque
+from collections.abc import Hashable
 from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from headrace.protocol.messages.control import ControlResult, ReportControls, StartControls
+from headrace.protocol.messages.control import (
+    REPLAY_ROLES,
+    AttemptOptions,
+    ControlResult,
+    ReportControls,
+    StartControls,
+)
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.outcome import OutputFiles
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.worker.context import RunContext
 from headrace.worker.execution.large_rows import is_row_too_large
+
+# More than the runs of one sample.
+_MAX_RETAINED_RESULT_COUNT = 256
 
 
 class _Group(NamedTuple):
@@ -24,9 +35,24 @@ class Control(NamedTuple):
     group: _Group
     record: InputRecord
 
+    @property
+    def is_replay(self) -> bool:
+        return self.group.request.role in REPLAY_ROLES
+
+    @property
+    def key(self) -> Hashable:
+        """Equal for controls that run one input in the same way on the same workers."""
+        request = self.group.request
+        options = request.options or AttemptOptions()
+        return self.record.position, request.role, options.max_row_count, *options.hosts.items()
+
 
 class ControlQueue:
-    """Reports each group of controls once all of them have ended."""
+    """Reports each group of controls once all of them have ended.
+
+    A new coordinator asks for its predecessor's replays again, and gets their attempts or results.
+    So a replay also ends if it takes longer than each coordinator lasts.
+    """
 
     def __init__(self, context: RunContext) -> None:
         self.unstarted: deque[Control] = deque()
@@ -34,6 +60,18 @@ class ControlQueue:
         self._incomplete_groups: list[_Group] = []
         # By attempt id.
         self._running: dict[int, Control] = {}
+        # By `Control.key`: the latest attempt id of each replay, and then its files.
+        self._replays: dict[Hashable, int | OutputFiles] = {}
+        # Those of the keys that the current connection has not requested.
+        self._inherited_keys: set[Hashable] = set()
+        # The running attempts that only an earlier connection has requested.
+        self._unrequested_ids: set[int] = set()
+
+    def forget_requests(self) -> None:
+        """Report no group of an earlier connection."""
+        self.unstarted.clear()
+        self._incomplete_groups.clear()
+        self._inherited_keys, self._unrequested_ids = set(self._replays), set(self._running)
 
     def expect_controls(self, request: StartControls) -> None:
         self._incomplete_groups.append(_Group(request, {}, request.positions.copy()))
@@ -49,6 +87,10 @@ class ControlQueue:
     def start_control(self, attempt_id: int) -> StartControls:
         """Record the attempt of the first unstarted control, and return its request."""
         control = self._running[attempt_id] = self.unstarted.popleft()
+        if control.is_replay:
+            self._replays[control.key] = attempt_id
+            if len(self._replays) > _MAX_RETAINED_RESULT_COUNT:
+                del self._replays[next(iter(self._replays))]
         return control.group.request
 
     def drop_unstarted(self) -> None:
@@ -58,10 +100,16 @@ class ControlQueue:
     def record_result(self, attempt_id: int, result: AttemptResult) -> None:
         if (control := self._running.pop(attempt_id, None)) is None:
             return
-        if isinstance(result, Failure):
+        if self._replays.get(control.key) == attempt_id:
+            del self._replays[control.key]
+            if isinstance(result, OutputFiles):
+                self._replays[control.key] = result
+        if attempt_id in self._unrequested_ids:
+            self._unrequested_ids.remove(attempt_id)
+        elif isinstance(result, Failure):
             self._finish_control(control, "lost" if result.kind == "killed" else result)
         elif result == "retry" or result == "released":
-            self.unstarted.append(control)
+            self._queue_control(control)
         else:
             self._finish_control(control, result)
 
@@ -72,9 +120,27 @@ class ControlQueue:
                 if is_row_too_large(record, self._context.spec.memory_bytes):
                     self._finish_control(Control(group, record), "lost")
                 else:
-                    self.unstarted.append(Control(group, record))
+                    self._add_control(Control(group, record))
                 return True
         return False
+
+    def _add_control(self, control: Control) -> None:
+        inherited = self._replays.get(control.key) if control.key in self._inherited_keys else None
+        self._inherited_keys.discard(control.key)
+        if inherited is None:
+            self._queue_control(control)
+        elif isinstance(inherited, OutputFiles):
+            self._finish_control(control, inherited)
+        else:
+            self._running[inherited] = control
+            self._unrequested_ids.discard(inherited)
+
+    def _queue_control(self, control: Control) -> None:
+        """Replays precede the other controls, which wait while the run is paused."""
+        if control.is_replay:
+            self.unstarted.insert(sum(item.is_replay for item in self.unstarted), control)
+        else:
+            self.unstarted.append(control)
 
     def _finish_control(self, control: Control, result: ControlResult) -> None:
         request, results, _ = control.group

@@ -18,6 +18,7 @@ from headrace.protocol.messages.segment import NO_BLOCK, Segment, find_reordered
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.prefix import OutputPrefix
 from headrace.worker.execution.queue import INPUT_WINDOW_S, MAX_SEGMENT_COUNT, SegmentQueue
 from headrace.worker.execution.reordering import ReorderQueue
 
@@ -52,6 +53,16 @@ class Attempt(Struct, eq=False, gc=False):
     has_rows: bool = False
     # Whether a stage of the user is known to have been called for it, so that a retry repeats work.
     is_started: bool = False
+    # For a replay with `max_row_count`, on the writer.
+    prefix: OutputPrefix | None = None
+
+    @property
+    def is_truncated(self) -> bool:
+        return self.prefix is not None and self.prefix.is_truncated
+
+    @property
+    def may_have_unwritten_rows(self) -> bool:
+        return not self.is_whole or self.is_truncated
 
     def get_required_host(self, stage_index: int) -> Peer | None:
         return self.options.hosts.get(stage_index) if self.options else None
@@ -130,6 +141,8 @@ class Dataflow:
         self.paused_paths: dict[int, dict[int, SegmentPath]] = {i: {} for i in self.reorder_queues}
         # Those segments, by stage index. They count in no window, so they block no other attempt.
         self._parked: dict[int, SegmentQueue] = defaultdict(SegmentQueue)
+        # Finished segments of replays that wait for an earlier one: see `OutputPrefix`.
+        self._prefix_segments = SegmentQueue()
         # The segments that are being written to a socket, by transfer id.
         self.outgoing_transfers: dict[int, list[Segment]] = {}
         # Inputs that were in a batch that crashed, and now run alone to show the cause.
@@ -138,7 +151,9 @@ class Dataflow:
         self.unbatched_positions: set[int] = set()
         # The attempts whose role is not "ordinary".
         self.expedited_ids: set[int] = set()
-        self.has_seen_fresh_replay = self.has_renewed_executors = False
+        # Each `AttemptOptions.renewal_id` that has named this worker, and whether one is new.
+        self.renewal_ids: set[int] = set()
+        self.must_renew_executors = False
         # The input whose large manifest row is on its way, and has memory reserved.
         self.loading_position: int | None = None
         # Bytes that waiting requests need, and that queues must therefore give up.
@@ -174,7 +189,12 @@ class Dataflow:
             self.running_limits[attempt.attempt_id] = limits
         if attempt.role != "ordinary":
             self.expedited_ids.add(attempt.attempt_id)
-            self.has_seen_fresh_replay |= attempt.role == "fresh_replay"
+            if options := attempt.options:
+                if own_peer.worker_id in options.renewed_worker_ids:
+                    self.must_renew_executors |= options.renewal_id not in self.renewal_ids
+                    self.renewal_ids.add(options.renewal_id)
+                if options.max_row_count and attempt.writer == own_peer:
+                    attempt.prefix = OutputPrefix(options.max_row_count)
             if attempt.role in ("isolated", "probe"):
                 self.isolated_positions.add(attempt.position)
         if self.reorder_queues and attempt.hosts is None:
@@ -192,9 +212,9 @@ class Dataflow:
             self.expedited_ids.difference_update([attempt.attempt_id for attempt in settled])
         for attempt in settled if self._input_limits and result == "done" else ():
             self._input_limits.pop(attempt.position, None)
-        if unfinished := [attempt for attempt in settled if not attempt.is_whole]:
+        if unfinished := [attempt for attempt in settled if attempt.may_have_unwritten_rows]:
             own_peer = self._context.peer
-            self.unwritten_count -= sum(attempt.writer == own_peer for attempt in unfinished)
+            self.unwritten_count -= sum(a.writer == own_peer and not a.is_whole for a in unfinished)
             unfinished_ids = {attempt.attempt_id for attempt in unfinished}
             for attempt_id in unfinished_ids & self.running_limits.keys():
                 del self.running_limits[attempt_id]
@@ -269,6 +289,8 @@ class Dataflow:
                 is_finished = target_index == self._context.write_index and host == own_peer
                 if attempt.role == "control" and is_finished:
                     discarded.append(segment)
+                elif attempt.prefix and is_finished:
+                    segments_by_host[host] += self._extend_prefix(attempt.prefix, segment)
                 else:
                     segments_by_host[host].append(segment)
             elif required_host and required_host != own_peer:
@@ -337,7 +359,12 @@ class Dataflow:
                 self._ledger.arena.release(block, reference_count)
 
     def get_all_queues(self) -> list[SegmentQueue]:
-        return [*self.queues, *self.outboxes.values(), *self._parked.values()]
+        return [
+            *self.queues,
+            *self.outboxes.values(),
+            *self._parked.values(),
+            self._prefix_segments,
+        ]
 
     def iterate_segments(self, executors: Iterable[ExecutorState]) -> Iterator[Segment]:
         """Yield the segments in all queues, in outgoing transfers and in tasks of `executors`."""
@@ -403,6 +430,14 @@ class Dataflow:
             (parked if is_paused else others).append(segment)
         self._parked[stage_index].extend(parked)
         return others
+
+    def _extend_prefix(self, prefix: OutputPrefix, segment: Segment) -> list[Segment]:
+        """Return the segments that the writer may get now that `segment` is finished."""
+        waiting = self._prefix_segments.remove_attempts({segment.attempt_id})
+        ready, waiting, surplus = prefix.select_segments([*waiting, segment])
+        self._prefix_segments.extend(waiting)
+        self.release_segments(surplus)
+        return ready
 
     def _discard_control_rows(self, segments: list[Segment]) -> None:
         self.release_segments(segments)

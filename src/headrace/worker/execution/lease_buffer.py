@@ -11,6 +11,7 @@ from pyroaring import BitMap
 from headrace.batch.framing import frame_values
 from headrace.protocol.messages.control import (
     CONTROL_ROLES,
+    REPLAY_ROLES,
     AttemptOptions,
     AttemptRole,
     ExpediteInputs,
@@ -71,6 +72,7 @@ class LeaseBuffer:
         self._flow = flow
         self._pool = pool
         self._writer: Peer | None = None
+        self._is_paused = False
         # In the order in which they start. The urgent ones come first.
         self.unstarted: OrderedDict[int, InputRecord] = OrderedDict()
         self._unstarted_bytes = 0
@@ -115,7 +117,7 @@ class LeaseBuffer:
     def register_inputs(self, held_positions: BitMap) -> None:
         """Claim all inputs on a new connection, which has no standing request and no controls."""
         context = self._context
-        self.controls = ControlQueue(context)
+        self.controls.forget_requests()
         self.large_rows.cancel_request()
         self._request, self._unconfirmed_ids = None, set(self._attempt_ids.values())
         positions = BitMap([*self.unstarted, *self._attempt_ids]) | held_positions
@@ -156,6 +158,17 @@ class LeaseBuffer:
         self._urgent_roles.update(dict.fromkeys(message.positions, message.role))
         if message.options:
             self._options.update(dict.fromkeys(message.positions, message.options))
+
+    def set_paused(self, is_paused: bool) -> None:
+        """See `AssignPeers.is_paused`."""
+        self._is_paused = is_paused
+        attempts = self._flow.attempts.values() if is_paused else ()
+        attempt_ids = [
+            attempt.attempt_id
+            for attempt in attempts
+            if attempt.record and not (attempt.is_whole or attempt.role in REPLAY_ROLES)
+        ]
+        self._flow.settle_attempts(attempt_ids, "retry")
 
     def set_writer(self, writer: Peer | None, draining_id: str | None = None) -> None:
         previous, self._writer = self._writer, writer
@@ -219,8 +232,7 @@ class LeaseBuffer:
             return False
         is_urgent = bool(controls.unstarted) or next(iter(self.unstarted)) in self._urgent_roles
         is_full = not controls.unstarted and len(self._attempt_ids) > context.max_attempt_count
-        lacks_host = None in self._flow.assigned_hosts.values()
-        if (pool.queue and not is_urgent) or pool.is_throttled or is_full or lacks_host:
+        if (pool.queue and not is_urgent) or pool.is_throttled or is_full or self._lacks_host:
             return False
         is_control = bool(controls.unstarted)
         first = controls.unstarted[0].record if is_control else next(iter(self.unstarted.values()))
@@ -236,8 +248,7 @@ class LeaseBuffer:
     def _start_large_row(self, record: InputRecord) -> None:
         """Move the row to the arena at once, or else drop it. It can be requested again."""
         pool, writer, controls = self._pool, self._writer, self.controls.unstarted
-        lacks_host = None in self._flow.assigned_hosts.values()
-        if pool is None or writer is None or lacks_host or self._context.is_draining:
+        if pool is None or writer is None or self._lacks_host or self._context.is_draining:
             return
         if controls and controls[0].record.position == record.position:
             self._start_records(pool, writer, [record], is_control=True)
@@ -288,6 +299,13 @@ class LeaseBuffer:
         self._starts.decay(elapsed_s)
         if self._context.now_s > self._request_s + _REQUEST_REPEAT_S:
             self._request = None
+
+    @property
+    def _lacks_host(self) -> bool:
+        """Whether the next attempt has no worker for some stage. A replay names its own."""
+        if self.controls.unstarted and self.controls.unstarted[0].is_replay:
+            return False
+        return self._is_paused or None in self._flow.assigned_hosts.values()
 
     def _is_pinned(self, position: int) -> bool:
         """Return whether the input must start here, as another lease would be an ordinary one."""

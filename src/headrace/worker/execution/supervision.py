@@ -96,7 +96,7 @@ class Supervision:
                     self.schedule_pool(pool)
 
     def schedule_pool(self, pool: Pool) -> None:
-        if self._flow.has_seen_fresh_replay and not self._flow.has_renewed_executors:
+        if self._flow.must_renew_executors:
             self._renew_executors()
         if not pool.is_concurrent:
             self._grant_blocks(pool)
@@ -284,7 +284,7 @@ class Supervision:
 
     def _renew_executors(self) -> None:
         """Replace the user's executors, so that a value that is fixed per process changes."""
-        self._flow.has_renewed_executors = True
+        self._flow.must_renew_executors = False
         for executor in self.executors.values():
             if self.get_pool(executor).runs_user_code and executor.is_ready:
                 executor.retire()
@@ -451,7 +451,7 @@ class Supervision:
             positions = {attempt.position for attempt in attempts if attempt.role != "control"}
             self._flow.isolated_positions -= positions
             self._flow.unbatched_positions -= positions
-        unfinished = {attempt.attempt_id: attempt for attempt in attempts if not attempt.is_whole}
+        unfinished = {item.attempt_id: item for item in attempts if item.may_have_unwritten_rows}
         if not unfinished:
             return
         for pool in self._pools.values():

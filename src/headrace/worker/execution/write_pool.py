@@ -67,6 +67,7 @@ class WritePool(Pool):
             self.queue.is_result_due
             or self._pools[0].is_throttled
             or self.is_ending
+            or not self.context.admission.is_admitted
             or self.flow.get_fill_level(self.stage_index) >= 0.25
         )
 

@@ -1,0 +1,143 @@
+"""Checks, before a job's first commit, that its pipeline computes the rows that the table holds."""
+
+import math
+
+from headrace.coordinator.commands import ApplyVerdict
+from headrace.coordinator.commit.progress import JobProgress
+from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.replay.samples import Sample
+from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
+from headrace.coordinator.scheduling.jobs import Job
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.outcome import Bundle
+
+# The inputs that always run: this share of the job's own inputs, and at least the minimum.
+_FIRST_GROUP_SHARE = 0.01
+_MIN_FIRST_GROUP_COUNT = 2
+_MAX_LOSS_COUNT = 20
+# A sample that has failed waits this long for the job's own outputs to have a row.
+ROW_TIMEOUT_S = 120.0
+
+_NO_SAMPLE = (
+    "no committed input could be run again, so only the fingerprint has shown that this pipeline "
+    "wrote the table"
+)
+_LOST_SAMPLE = (
+    "the committed inputs that the job compares with the table have lost their worker or executor "
+    f"{_MAX_LOSS_COUNT} times, and nothing was committed. Run the job again, or pass "
+    'on_change="keep" (--on-change keep) if the pipeline and its models are unchanged'
+)
+
+
+def needs_replay(
+    spec: JobSpec, snapshot: RunSnapshot, *, has_rows: bool = False, has_stored_inputs: bool = False
+) -> bool:
+    """A job that has committed an output has passed its replay before a restart."""
+    # If no input of the table's outputs is known, the replay only reports that.
+    has_outputs = snapshot.outputs or has_stored_inputs or (has_rows and not snapshot.changed_count)
+    if spec.on_change == "keep" or snapshot.committed_count or not has_outputs:
+        return False
+    return spec.on_change == "reprocess" or bool(JobProgress(spec, snapshot, 0.0).initial_positions)
+
+
+class JobReplay:
+    """Call `advance` after each event, and commit nothing while `is_running`.
+
+    Attributes:
+        has_invalidated_table: The rows differ, and `on_change="reprocess"` has made all outcomes
+            stale. The run must be opened again. Without that option, `ApplyVerdict` fails the job.
+        notice: Set if it has ended without a comparison.
+        fault: Set if a stage's failures prevent a verdict. The job must fail with this message.
+    """
+
+    def __init__(
+        self, job: Job, context: TrialContext, snapshot: RunSnapshot, input_count: int
+    ) -> None:
+        self.is_running = snapshot.needs_replay
+        self.has_invalidated_table = False
+        self.notice = self.fault = ""
+        self.sample: Sample | None = None
+        self._job = job
+        self._context = context
+        self._first_count = max(_MIN_FIRST_GROUP_COUNT, int(_FIRST_GROUP_SHARE * input_count))
+        self._trials = TrialGroup(context)
+        self._loss_count = 0
+        # Either the sources of the first group are gone, or a stage is down for now.
+        self._has_failed = False
+        # When the whole sample then runs, for the last time.
+        self._last_run_s = math.inf
+        self._differences: tuple[str, ...] = ()
+
+    @property
+    def has_verdict(self) -> bool:
+        return not self.is_running or bool(self._differences or self.fault)
+
+    def record_bundle(self, bundle: Bundle, time_s: float) -> None:
+        """Only rows show that all stages work, but outputs without rows can fill the workers."""
+        self._last_run_s = min(self._last_run_s, time_s + (0.0 if bundle.files else ROW_TIMEOUT_S))
+
+    def advance(self, *, is_complete: bool) -> None:
+        """`is_complete` says whether all of the job's own inputs have an outcome."""
+        if is_complete:
+            self._last_run_s = self._context.time_s
+        while self.sample and not self.has_verdict:
+            if not self.sample.positions:
+                self._skip_comparison()
+                return
+            is_due = not self._has_failed or self._context.time_s >= self._last_run_s
+            if is_due and self._trials.needs_trial:
+                self._start_trial(self.sample)
+            if not (verdict := self._trials.advance()):
+                return
+            self._handle_verdict(verdict)
+
+    def reject_pipeline(self, verdict: Verdict) -> None:
+        """Apply the job's `on_change` to the differences of `verdict`."""
+        if failure := verdict.failure:
+            self.fault = (
+                "the committed inputs that the job compares with the table have failed for "
+                f"{MIN_OUTAGE_TIMEOUT_S:g} s, and nothing was committed: stage {failure.stage!r} "
+                f"raised {failure.format_error()}"
+            )
+        else:
+            self._differences = verdict.differences
+            self._context.outbox.add_command(ApplyVerdict(self._job.job_id, verdict.differences))
+
+    def finish_verdict(self) -> None:
+        text = f"processing all inputs again, because {self._differences[0]}"
+        self._job.history.record_event("replay", text)
+        self.has_invalidated_table = True
+
+    def _start_trial(self, sample: Sample) -> None:
+        context, job = self._context, self._job
+        if route := context.routes.plan_admitted_route(self._trials.start_count):
+            positions = sample.list_safe_positions() or sample.positions
+            trial = Trial(
+                context=context,
+                route=route,
+                sample=sample,
+                positions=positions,
+                first_count=len(positions) if self._has_failed else self._first_count,
+                # An earlier coordinator may have leased the first group when the job started.
+                start_s=context.time_s - job.is_recovered * job.history.get_age("job_started"),
+            )
+            self._trials.add_trial(trial)
+
+    def _handle_verdict(self, verdict: Verdict) -> None:
+        if verdict.kind == "equal":
+            self.is_running = False
+        elif verdict.kind == "different":
+            self.reject_pipeline(verdict)
+        elif verdict.kind == "lost":
+            # A worker that leaves for another job says nothing about these inputs.
+            self._loss_count += not any(map(self._job.history.has_moved, verdict.route.values()))
+            self.fault = _LOST_SAMPLE if self._loss_count >= _MAX_LOSS_COUNT else ""
+        elif verdict.failure and not self._has_failed:
+            self._has_failed = True
+        else:
+            self._skip_comparison()
+
+    def _skip_comparison(self) -> None:
+        self.is_running, self.notice = False, _NO_SAMPLE
+        self._job.history.record_event("replay", self.notice)

@@ -1,0 +1,92 @@
+"""Chooses the workers of a replay. Each stage is pinned, so a result has known producers."""
+
+import zlib
+
+from headrace.coordinator.attribution.hosts import StageHosts
+from headrace.coordinator.scheduling.scheduler import Scheduler
+
+# The id of the worker for each stage before the write stage, by index. The first holds the inputs.
+Route = dict[int, str]
+
+
+class RoutePlanner:
+    def __init__(self, hosts: StageHosts, scheduler: Scheduler) -> None:
+        self._hosts = hosts
+        self._membership = hosts.membership
+        self._scheduler = scheduler
+        self.indexes = range(max(1, len(hosts.membership.stages) - 1))
+
+    def plan_route(self, main_id: str, variant: int, *, may_use_candidates: bool) -> Route | None:
+        """Return a route on which `main_id` runs each stage that it can, or None if there is none.
+
+        Admitted workers run the others, and `variant` selects among them. Candidates are used only
+        for a stage without an admitted worker.
+        """
+        route: Route = {}
+        for index in self.indexes:
+            used_ids = [key for key in reversed(route.values()) if self._can_help(key, index)]
+            if self._can_run(main_id, index):
+                route[index] = main_id
+            elif used_ids:
+                route[index] = used_ids[0]
+            elif worker_ids := self._list_helpers(index, may_use_candidates):
+                rank = zlib.crc32(main_id.encode()) + variant
+                route[index] = worker_ids[rank % len(worker_ids)]
+            else:
+                return None
+        return route
+
+    def plan_admitted_route(self, variant: int) -> Route | None:
+        """Return a route without candidates. A new coordinator chooses the same for `variant` 0."""
+        workers = self._membership.workers_by_stage[0]
+        holder_ids = self._list_helpers(0, may_use_candidates=False)
+        holder_ids.sort(key=lambda key: (-workers[key].memory_bytes, key))
+        if not holder_ids:
+            return None
+        return self.plan_route(holder_ids[variant % len(holder_ids)], 0, may_use_candidates=False)
+
+    def plan_control_route(self, route: Route, variant: int) -> Route | None:
+        """Return `route` with admitted workers in place of its candidates."""
+        control: Route = {}
+        for index, worker_id in route.items():
+            if worker_id not in self._membership.candidate_ids:
+                control[index] = worker_id
+            elif worker_ids := self._list_helpers(index, may_use_candidates=False):
+                control[index] = worker_ids[variant % len(worker_ids)]
+            else:
+                return None
+        return None if control == route else control
+
+    def is_usable(self, route: Route) -> bool:
+        return all(self._can_run(worker_id, index) for index, worker_id in route.items())
+
+    def list_unserved_indexes(self) -> list[int]:
+        """Return the stages that no admitted worker has a share of."""
+        membership = self._membership
+        return [
+            index
+            for index in self.indexes
+            if not any(
+                key not in membership.candidate_ids and self._hosts.has_share(key, index)
+                for key in membership.workers_by_stage[index]
+            )
+        ]
+
+    def _list_helpers(self, index: int, may_use_candidates: bool) -> list[str]:
+        """Prefer admitted workers that take ordinary inputs, and then the other admitted ones."""
+        worker_ids = [
+            k for k in self._membership.workers_by_stage[index] if self._can_run(k, index)
+        ]
+        return sorted(
+            [key for key in worker_ids if self._can_help(key, index)]
+            or set(worker_ids) - self._membership.candidate_ids
+            or (worker_ids if may_use_candidates else ())
+        )
+
+    def _can_run(self, worker_id: str, index: int) -> bool:
+        workers = self._membership.workers_by_stage[index]
+        return worker_id in workers and self._hosts.has_share(worker_id, index)
+
+    def _can_help(self, worker_id: str, index: int) -> bool:
+        is_available = index > 0 or self._scheduler.accepts_inputs(worker_id)
+        return is_available and self._hosts.can_host(worker_id, index)

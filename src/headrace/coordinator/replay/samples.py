@@ -1,0 +1,68 @@
+"""The committed inputs that replays can use."""
+
+import heapq
+from collections import Counter, deque
+from dataclasses import dataclass, field
+from itertools import islice
+
+from headrace.coordinator.events import FieldPath
+from headrace.protocol.messages.outcome import Bundle, OutputFiles
+
+# The inputs that a table stores for a manifest that lacks them. They follow its last position.
+MAX_STORED_INPUT_COUNT = 48
+_SAMPLE_COUNT = 16
+_RECENT_BUNDLE_COUNT, _MAX_SEARCHED_COUNT = 8, 256
+# An input that is lost this often in a row may be what kills its workers.
+_MAX_LOSS_COUNT = 3
+
+
+@dataclass(eq=False)
+class Sample:
+    """Committed inputs in the order in which they should run."""
+
+    positions: list[int]
+    # The number of stored rows, for those that have any.
+    row_counts: dict[int, int]
+    # Where those rows are. The run's storage has read the others with the table's sample.
+    files: dict[int, OutputFiles] = field(default_factory=dict)
+    # The fields that have differed between two runs of these inputs on the same workers.
+    random_paths: set[FieldPath] = field(default_factory=set)
+    loss_counts: Counter[int] = field(default_factory=Counter)
+    has_matched: bool = False
+
+    def list_safe_positions(self) -> list[int]:
+        return [key for key in self.positions if self.loss_counts[key] < _MAX_LOSS_COUNT]
+
+
+class RecentOutputs:
+    """The run's own commits, which need no search of the table's index.
+
+    Attributes:
+        commit_count: The number of bundles with rows so far.
+    """
+
+    def __init__(self) -> None:
+        self.commit_count = 0
+        self._bundles: deque[Bundle] = deque(maxlen=_RECENT_BUNDLE_COUNT)
+        self._random_paths: set[FieldPath] = set()
+        self._loss_counts: Counter[int] = Counter()
+
+    def record_commit(self, bundles: list[Bundle]) -> None:
+        for bundle in bundles:
+            if any(map(any, bundle.row_counts)):
+                self._bundles.append(bundle)
+                self.commit_count += 1
+
+    def select_sample(self) -> Sample:
+        """Return the latest outputs that have the fewest rows, but some."""
+        outputs: list[tuple[int, int, Bundle]] = []
+        for bundle in reversed(self._bundles):
+            row_counts = map(sum, zip(*bundle.row_counts, strict=True))
+            pairs = (item for item in zip(row_counts, bundle.positions, strict=True) if item[0])
+            outputs += [(count, key, bundle) for count, key in islice(pairs, _MAX_SEARCHED_COUNT)]
+        outputs = heapq.nsmallest(_SAMPLE_COUNT, outputs, key=lambda item: item[0])
+        row_counts_by_position = {position: row_count for row_count, position, _ in outputs}
+        files = {position: bundle.locate_output(position) for _, position, bundle in outputs}
+        return Sample(
+            list(files), row_counts_by_position, files, self._random_paths, self._loss_counts
+        )

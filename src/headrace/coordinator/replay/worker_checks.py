@@ -1,0 +1,348 @@
+"""Admits a worker to a run once it has computed the first rows of a few committed inputs.
+
+Until then it is a candidate: it gets no lease and no rows of other inputs, so nothing that it
+computes can be committed. See journal/worker-check.md.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
+from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.logs import redact_and_truncate
+from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S, JobReplay
+from headrace.coordinator.replay.routes import Route
+from headrace.coordinator.replay.samples import RecentOutputs, Sample
+from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
+from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.jobs import Job
+from headrace.protocol.messages.control import Admission
+from headrace.protocol.messages.job import WorkerSpec
+
+# About one batch: a check starts with inputs that have this many rows, but with few inputs.
+CHECKED_ROW_COUNT, _MAX_FIRST_GROUP_COUNT = 16, 4
+# The storage reads the rows of a sample once for all workers, so a sample is kept this long.
+_SAMPLE_AGE_S = 600.0
+# The delay before another trial doubles each time, from the first two of these.
+_LOSS_DELAY_S, _DIFFERENCE_DELAY_S, _MAX_LOSS_DELAY_S = 0.25, 15.0, 8.0
+# Once most candidates differ before the job's first commit, the others get this long to match.
+_MINORITY_TIMEOUT_S = 15.0
+
+_CHECKING = "comparing the rows of the workers that have joined with those of the table"
+_UNCHECKED = "a worker has joined unchecked, because it could run no committed input again"
+_REMEDY = (
+    "Give the worker the same models, libraries and environment as the others, or list a column "
+    "that may differ in write_delta(volatile_columns=...)"
+)
+
+
+@dataclass(eq=False)
+class _Candidate:
+    spec: WorkerSpec
+    trials: TrialGroup
+    sample: Sample | None = None
+    next_trial_s: float = -math.inf
+    loss_count: int = 0
+    difference_count: int = 0
+    # Its latest difference, if no admitted worker could arbitrate.
+    verdict: Verdict | None = None
+    # The number of stages that had no admitted worker when its latest trial started.
+    unserved_count: int = 0
+    # If its sample has failed: `RecentOutputs.commit_count` at that time.
+    failed_commit_count: int | None = None
+
+
+class WorkerChecks:
+    """Call `advance` after each event.
+
+    Args:
+        admit_worker: Called when a candidate may take part in the run.
+        exclude_worker: Called with a candidate that differs, its fault and the time.
+
+    Attributes:
+        is_awaited: A stage has candidates, but no admitted worker.
+        notice: Set once a worker was admitted without a comparison, although the table has rows.
+        fault: Set if all workers of a stage differ. The job must fail with this message.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        context: TrialContext,
+        limits: CallLimits,
+        replay: JobReplay,
+        snapshot: RunSnapshot,
+        *,
+        admit_worker: Callable[[str, Admission], None],
+        exclude_worker: Callable[[WorkerSpec, str, float], None],
+    ) -> None:
+        self.notice = self.fault = ""
+        self.is_awaited = False
+        self.recent_outputs = RecentOutputs()
+        self._job = job
+        self._context = context
+        self._limits = limits
+        self._replay = replay
+        self._admit_worker = admit_worker
+        self._exclude_worker = exclude_worker
+        self._membership = context.hosts.membership
+        self._has_table_sample = snapshot.needs_replay or snapshot.needs_sample
+        self._recent_sample: Sample | None = None
+        self._sample_expiry_s = -math.inf
+        self._candidates: dict[str, _Candidate] = {}
+        self._due_ids: set[str] = set()
+        # By the id of an admitted worker: its `Admission.unchecked_indexes`, if it has any.
+        self._unchecked_indexes: dict[str, frozenset[int]] = {}
+        self._is_tick_due = False
+        self._majority_start_s = math.inf
+
+    def add_worker(self, spec: WorkerSpec, admission: Admission | None) -> Admission:
+        """Return the state of a worker that joins. `admission` is that which it has reported."""
+        worker_id = spec.worker_id
+        if admission and admission.is_admitted:
+            self._record_admission(worker_id, admission)
+            return admission
+        has_outputs = self._has_table_sample or self.recent_outputs.commit_count
+        if admission is None and not (has_outputs and self._list_user_indexes(spec)):
+            return Admission()
+        self._candidates[worker_id] = _Candidate(spec, TrialGroup(self._context))
+        self._membership.candidate_ids.add(worker_id)
+        self._due_ids.add(worker_id)
+        return Admission(is_admitted=False)
+
+    def remove_worker(self, worker_id: str) -> None:
+        self._candidates.pop(worker_id, None)
+        self._membership.candidate_ids.discard(worker_id)
+        self._unchecked_indexes.pop(worker_id, None)
+
+    def has_unchecked_share(self, worker_id: str) -> bool:
+        """Return whether an admitted worker may now run a stage that its check has omitted."""
+        indexes = self._unchecked_indexes.get(worker_id, ())
+        return any(self._limits.has_share(worker_id, index) for index in indexes)
+
+    def list_partly_checked_workers(self) -> list[str]:
+        return list(self._unchecked_indexes)
+
+    def get_fault(self, worker_id: str) -> str | None:
+        candidate = self._candidates.get(worker_id)
+        return _describe_verdict(candidate.verdict) if candidate and candidate.verdict else None
+
+    def describe_wait(self) -> tuple[str, bool] | None:
+        """Return the status message if a stage has only candidates, and whether they differ."""
+        candidates = self._list_awaited_candidates()
+        if candidates and all(candidate.verdict for candidate in candidates):
+            worker_id = candidates[0].spec.worker_id
+            return f"waiting for another worker than {worker_id}: {self.get_fault(worker_id)}", True
+        return (_CHECKING, False) if candidates else None
+
+    def request_advance(self) -> None:
+        """Let the next `advance` visit all candidates. Call it at each tick."""
+        self._due_ids.update(self._candidates)
+        self._is_tick_due = True
+
+    def advance(self) -> None:
+        if not (self._due_ids or self._is_tick_due):
+            return
+        unserved_count = len(self._context.routes.list_unserved_indexes())
+        while self._due_ids:
+            worker_ids, self._due_ids = sorted(self._due_ids), set()
+            for worker_id in worker_ids:
+                if candidate := self._candidates.get(worker_id):
+                    self._advance_candidate(candidate, unserved_count)
+        if self._is_tick_due or self.is_awaited:
+            self.is_awaited = bool(self._candidates) and any(
+                map(self._has_candidate, self._context.routes.list_unserved_indexes())
+            )
+        if self._is_tick_due:
+            self._is_tick_due = False
+            self._apply_majority()
+
+    def _has_candidate(self, stage_index: int) -> bool:
+        worker_ids = self._membership.workers_by_stage[stage_index].keys()
+        return not worker_ids.isdisjoint(self._candidates)
+
+    def _apply_majority(self) -> None:
+        """Decide about the job if no admitted worker remains, and most candidates differ."""
+        time_s, candidates = self._context.time_s, self._list_awaited_candidates()
+        verdicts = [candidate.verdict for candidate in candidates if candidate.verdict]
+        if 2 * len(verdicts) <= len(candidates):
+            self._majority_start_s = math.inf
+            return
+        self._majority_start_s = min(self._majority_start_s, time_s)
+        elapsed_s = time_s - self._majority_start_s
+        if not self._replay.has_verdict:
+            if len(verdicts) == len(candidates) or elapsed_s >= _MINORITY_TIMEOUT_S:
+                self._replay.reject_pipeline(verdicts[0])
+        elif elapsed_s >= RETURN_TIMEOUT_S:
+            self.fault = (
+                f"no worker has matched the table for {RETURN_TIMEOUT_S:g} s. On worker "
+                f"{next(item.spec.worker_id for item in candidates if item.verdict)}, "
+                f"{_describe_verdict(verdicts[0])}"
+            )
+
+    def _list_awaited_candidates(self) -> list[_Candidate]:
+        """Return the candidates for the stages that have no admitted worker."""
+        indexes = self._context.routes.list_unserved_indexes() if self._candidates else []
+        workers = [self._membership.workers_by_stage[index] for index in indexes]
+        candidates = self._candidates.items() if workers else ()
+        return [item for key, item in candidates if any(key in ids for ids in workers)]
+
+    def _list_user_indexes(self, spec: WorkerSpec) -> list[int]:
+        """Return the worker's stages that compute values."""
+        stages = enumerate(self._membership.stages)
+        return [
+            i for i, item in stages if item.kind not in ("fetch", "write") and spec.can_run(item)
+        ]
+
+    def _advance_candidate(self, candidate: _Candidate, unserved_count: int) -> None:
+        if candidate.trials.needs_trial and self._is_trial_due(candidate, unserved_count):
+            candidate.unserved_count = unserved_count
+            self._start_trial(candidate)
+        if verdict := candidate.trials.advance():
+            self._handle_verdict(candidate, verdict, is_job_running=not unserved_count)
+
+    def _is_trial_due(self, candidate: _Candidate, unserved_count: int) -> bool:
+        if candidate.verdict and unserved_count < candidate.unserved_count:
+            return True  # An admitted worker can now help or arbitrate.
+        if (commit_count := candidate.failed_commit_count) is not None and (
+            unserved_count or self.recent_outputs.commit_count > commit_count
+        ):
+            return not candidate.verdict or self._context.time_s >= candidate.next_trial_s
+        return self._context.time_s >= candidate.next_trial_s
+
+    def _start_trial(self, candidate: _Candidate) -> None:
+        context, worker_id = self._context, candidate.spec.worker_id
+        indexes = self._list_user_indexes(candidate.spec)
+        if (sample := self._select_sample()) is None:
+            return
+        if not (sample.row_counts and indexes):
+            self._finish_check(candidate, Admission())
+            return
+        if any(self._limits.awaits_share(worker_id, index) for index in indexes):
+            return
+        if not any(self._limits.has_share(worker_id, index) for index in indexes):
+            self._finish_check(candidate, Admission(unchecked_indexes=frozenset(indexes)))
+            return
+        if not (positions := [k for k in sample.list_safe_positions() if k in sample.row_counts]):
+            self._skip_check(candidate, "the inputs were lost with their workers or files")
+            return
+        # A worker that returns from an exclusion meets other workers and inputs.
+        exclusion_count = self._job.history.event_counts["worker_excluded"]
+        variant = candidate.trials.start_count + exclusion_count
+        if route := context.routes.plan_route(worker_id, variant, may_use_candidates=True):
+            # An input that has changed must not be in the first group of each trial.
+            turn_count = candidate.difference_count + exclusion_count
+            offset = turn_count * _MAX_FIRST_GROUP_COUNT % len(positions)
+            positions = positions[offset:] + positions[:offset]
+            has_failed = candidate.failed_commit_count is not None
+            trial = Trial(
+                context=context,
+                route=route,
+                sample=sample,
+                positions=positions,
+                first_count=len(positions) if has_failed else _count_first_group(sample, positions),
+                start_s=context.time_s,
+                max_row_count=CHECKED_ROW_COUNT,
+                variant=variant,
+                request_advance=partial(self._mark_due, worker_id),
+            )
+            candidate.sample = sample
+            candidate.trials.add_trial(trial)
+
+    def _mark_due(self, worker_id: str) -> None:
+        self._due_ids.add(worker_id)
+
+    def _select_sample(self) -> Sample | None:
+        """Return None while the table's sample is being read."""
+        if not self.recent_outputs.commit_count:
+            return self._replay.sample if self._has_table_sample else Sample([], {})
+        if self._context.time_s >= self._sample_expiry_s:
+            self._recent_sample = self.recent_outputs.select_sample()
+            self._sample_expiry_s = self._context.time_s + _SAMPLE_AGE_S
+        return self._recent_sample
+
+    def _handle_verdict(
+        self, candidate: _Candidate, verdict: Verdict, *, is_job_running: bool
+    ) -> None:
+        time_s = self._context.time_s
+        if verdict.kind == "equal":
+            self._accept_route(candidate, verdict.route)
+            return
+        self._sample_expiry_s = time_s
+        if verdict.kind == "lost":
+            delay_s = min(_LOSS_DELAY_S * 2**candidate.loss_count, _MAX_LOSS_DELAY_S)
+            candidate.next_trial_s = time_s + delay_s
+            candidate.loss_count += delay_s < _MAX_LOSS_DELAY_S
+        elif verdict.kind == "different":
+            self._record_difference(candidate, verdict)
+        elif candidate.verdict:  # It has differed, so it must match before it is admitted.
+            candidate.next_trial_s = time_s + _DIFFERENCE_DELAY_S
+        elif candidate.failed_commit_count is None:
+            # An outage must not switch the check off, so the last trial awaits the job's next rows.
+            sample = candidate.sample
+            can_wait = is_job_running and sample and (sample.files or sample.has_matched)
+            candidate.failed_commit_count = self.recent_outputs.commit_count
+            candidate.next_trial_s = time_s + (ROW_TIMEOUT_S if can_wait else 0.0)
+            self._due_ids.add(candidate.spec.worker_id)
+        else:
+            failure = verdict.failure
+            reason = failure and f"stage {failure.stage!r} raised {failure.format_error()}"
+            self._skip_check(candidate, reason or "the inputs gave no rows")
+
+    def _accept_route(self, candidate: _Candidate, route: Route) -> None:
+        worker_id = candidate.spec.worker_id
+        indexes = [i for i in self._list_user_indexes(candidate.spec) if route[i] != worker_id]
+        if any(self._limits.has_share(worker_id, index) for index in indexes):
+            candidate.verdict, candidate.next_trial_s = None, -math.inf  # It has a new share.
+        else:
+            self._finish_check(candidate, Admission(unchecked_indexes=frozenset(indexes)))
+
+    def _record_difference(self, candidate: _Candidate, verdict: Verdict) -> None:
+        worker_id, time_s = candidate.spec.worker_id, self._context.time_s
+        admitted_ids = self._membership.workers.keys() - self._membership.candidate_ids
+        other_ids = set(verdict.route.values()) - admitted_ids - {worker_id}
+        if verdict.has_control and not other_ids:
+            self._exclude_worker(candidate.spec, _describe_verdict(verdict), time_s)
+            return
+        if not candidate.verdict:
+            helpers = f", together with {', '.join(sorted(other_ids))}" if other_ids else ""
+            text = f"the worker gets no inputs{helpers}: {_describe_verdict(verdict)}"
+            self._job.history.record_event("replay", text, worker_id=worker_id)
+        candidate.verdict = verdict
+        candidate.next_trial_s = time_s + _DIFFERENCE_DELAY_S * 2**candidate.difference_count
+        candidate.difference_count += 1
+        for index in self._list_user_indexes(candidate.spec):
+            self._limits.avoid_worker(worker_id, index, time_s + RETURN_TIMEOUT_S)
+
+    def _skip_check(self, candidate: _Candidate, reason: str) -> None:
+        self.notice = _UNCHECKED
+        text = f"the worker joined unchecked, because it could run no committed input: {reason}"
+        self._job.history.record_event("replay", text, worker_id=candidate.spec.worker_id)
+        self._finish_check(candidate, Admission())
+
+    def _finish_check(self, candidate: _Candidate, admission: Admission) -> None:
+        worker_id = candidate.spec.worker_id
+        self.remove_worker(worker_id)
+        self._record_admission(worker_id, admission)
+        self._admit_worker(worker_id, admission)
+
+    def _record_admission(self, worker_id: str, admission: Admission) -> None:
+        if admission.unchecked_indexes:
+            self._unchecked_indexes[worker_id] = admission.unchecked_indexes
+
+
+def _count_first_group(sample: Sample, positions: list[int]) -> int:
+    row_count = 0
+    for input_count, position in enumerate(positions[:_MAX_FIRST_GROUP_COUNT], start=1):
+        row_count += sample.row_counts[position]
+        if row_count >= CHECKED_ROW_COUNT:
+            return input_count
+    return _MAX_FIRST_GROUP_COUNT
+
+
+def _describe_verdict(verdict: Verdict) -> str:
+    return redact_and_truncate(
+        f"it computes other rows than the table holds: {verdict.differences[0]}. {_REMEDY}"
+    )
