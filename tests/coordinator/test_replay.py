@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from headrace.coordinator import events
 from headrace.protocol.messages import control
+from headrace.protocol.messages.outcome import OutputFiles
 from headrace.protocol.messages.requests import CancelJob
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness
 
@@ -50,26 +51,27 @@ def test_job_that_stops_during_its_replay_commits_nothing(cluster):
     assert cluster.table.commit_count == 0
 
 
-@pytest.mark.parametrize("is_second_input_finished", [False, True])
-def test_new_coordinator_uses_the_sample_that_its_predecessor_started(
-    cluster, is_second_input_finished
-):
-    report = cluster.report_bundle("a", [0])
-    assert not cluster.take_messages("a", control.ResolveBundle)
-    cluster.inboxes.clear()
+def test_new_coordinator_asks_the_same_worker_for_the_same_replay(cluster):
+    [(worker_id, [request])] = [item for item in cluster.controls.items() if item[1]]
     cluster.restart_coordinator()
-    cluster.connect_worker("a", RUN_ID)
+    for key in "ba":
+        cluster.connect_worker(key, RUN_ID)
     cluster.send_event(events.SampleSelected, RUN_ID, SAMPLE)
-    cluster.send_message("a", report)
 
-    cluster.advance_time(0 if is_second_input_finished else 2)
-    cluster.report_bundle("a", [1, 2, 3, 4, 5])
     cluster.advance_time(2)
+    [repeated] = cluster.controls[worker_id]
+    finish_sample(cluster, worker_id)
+    cluster.report_bundle("a", [2, 3, 4, 5])
 
-    repeated = [item.positions for item in cluster.take_messages("a", control.StartControls)]
-    assert repeated == ([] if is_second_input_finished else [BitMap([1])])
-    assert [list(command.runs[0]) for command in cluster.comparisons] == [SAMPLE]
+    assert (repeated.positions, repeated.options.hosts) == (BitMap(SAMPLE), request.options.hosts)
+    assert [list(command.new) for command in cluster.comparisons] == [SAMPLE]
     assert (cluster.get_status().state, cluster.table.committed_count) == ("succeeded", 4)
+
+
+def finish_sample(cluster, worker_id):
+    [request] = cluster.controls.pop(worker_id)
+    results = dict.fromkeys(request.positions, OutputFiles(None, ()))
+    cluster.send_message(worker_id, control.ReportControls(RUN_ID, request.group_id, results))
 
 
 def lose_sample(cluster):
@@ -101,5 +103,5 @@ def test_sample_that_one_worker_never_finishes_goes_to_another(cluster):
         cluster.advance_time(0.5)
 
     assert [request.positions for request in cluster.controls[idle_id]] == [BitMap(SAMPLE)]
-    cluster.report_bundle(idle_id, SAMPLE)
+    finish_sample(cluster, idle_id)
     assert cluster.get_status().state == "succeeded"

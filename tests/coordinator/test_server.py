@@ -24,6 +24,7 @@ from headrace.coordinator.runtime.state_driver import StateDriver, load_records
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import FencedError, ManifestError
 from headrace.protocol.messages import control, requests
+from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import Deletion
 from headrace.protocol.messages.source import ItemSource, ManifestSource
 from headrace.protocol.transport.endpoints import connect
@@ -98,6 +99,9 @@ async def lease_inputs(worker, start, count):
     message_type = control.GrantLease | control.StartControls
     while isinstance(message := await worker.receive_message(message_type), control.StartControls):
         await worker.receive_message(control.GrantLease)  # It holds the inputs of a replay.
+        failure = Failure(stage="decode", error_type="FileNotFoundError", message="")
+        results = dict.fromkeys(message.positions, failure)
+        worker.connection.send(control.ReportControls(start.run_id, message.group_id, results))
     return message.inputs
 
 

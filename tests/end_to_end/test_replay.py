@@ -353,45 +353,21 @@ def test_manifest_of_only_new_inputs_may_return_another_week(cluster, weights_pa
     assert cluster.client.submit(resumed).wait(60).committed_count == 1
 
 
-def test_manifest_of_only_new_inputs_may_have_a_deduplicating_filter(
-    cluster, weights_path, table_path
-):
-    seen_keys = set()
+def test_unlisted_input_with_more_rows_is_refused(cluster, weights_path, table_path):
+    cache = {}
 
-    def run_week(*items):
-        pipeline = (
-            hr.from_items(items)
-            .flat_map(lambda row: [{"key": key} for key in row["item"]])
-            .filter(
-                lambda row: row["key"] not in seen_keys and not seen_keys.add(row["key"]),
-                max_concurrency=1,
-            )
-            .map(lambda row: {**row, "scale": float(weights_path.read_text())})
-        )
-        return cluster.client.submit(pipeline.write_delta(table_path)).wait(60)
+    def sample_frames(row):
+        return [row] * cache.setdefault(row["item"], int(weights_path.read_text()))
 
-    run_week("xa", "xb", "x")
-    assert run_week("xc", "xd").committed_count == 2
+    def run_week(item):
+        pipeline = hr.from_items([item]).flat_map(sample_frames).write_delta(table_path)
+        return cluster.client.submit(pipeline).wait(60)
+
+    run_week("a")
     weights_path.write_text("3")
-    with pytest.raises(hr.JobFailedError, match="'scale'"):
-        run_week("xe")
 
-
-@pytest.mark.slow
-def test_deduplicating_filter_may_extend_its_set_with_an_operator(cluster, table_path):
-    class Deduplicator:
-        def __init__(self):
-            self.keys = set()
-
-        def __call__(self, row):
-            is_new = row["key"] not in self.keys
-            self.keys |= {row["key"]}
-            return is_new
-
-    for items in (["xa", "xb"], ["xc"]):
-        rows = hr.from_items(items).flat_map(lambda row: [{"key": key} for key in row["item"]])
-        pipeline = rows.filter(Deduplicator, max_concurrency=1).write_delta(table_path)
-        assert cluster.client.submit(pipeline).wait(60).committed_count == len(items)
+    with pytest.raises(hr.JobFailedError, match="has 3 rows, not 2"):
+        run_week("b")
 
 
 def test_unlisted_input_that_a_lookup_file_omits_is_not_compared(cluster, tmp_path, table_path):

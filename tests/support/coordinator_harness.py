@@ -80,7 +80,7 @@ class CoordinatorHarness:
         self.is_audited = True
         self.needs_replay = False
         # Each `CompareOutputs` so far, and what all of them find.
-        self.comparisons, self.differences = [], []
+        self.comparisons, self.differences = [], {}
         # The `elapsed_s` of the next run's snapshot.
         self.job_elapsed_s = 0.0
         self.time_s = 0.0
@@ -249,9 +249,9 @@ class CoordinatorHarness:
             case commands.Commit(job_id):
                 self.table.apply_commit(command)
                 return events.CommitFinished(self.time_s, job_id, command.errors)
-            case commands.CompareOutputs(job_id):
+            case commands.CompareOutputs(job_id, request_id):
                 self.comparisons.append(command)
-                return events.OutputsCompared(self.time_s, job_id, self.differences)
+                return events.OutputsCompared(self.time_s, job_id, request_id, self.differences)
             case commands.FinishRun(job_id):
                 return events.RunFinished(self.time_s, job_id)
         return None
