@@ -14,7 +14,11 @@ class ManifestError(HeadraceError):
 
 
 class StageOutputError(HeadraceError):
-    """A stage returned a value of the wrong type, shape or row count."""
+    """A row has a value or a column that the next stage or the table cannot accept."""
+
+
+class StageContractError(StageOutputError):
+    """A stage has broken the contract of its kind. No input is at fault, so the job fails."""
 
 
 class TableError(HeadraceError):

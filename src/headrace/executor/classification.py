@@ -6,14 +6,13 @@ import os
 import sys
 import time
 import zlib
-from collections.abc import Callable, Hashable, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
 
-from headrace.errors import ManifestError, MediaError, StorageError
-from headrace.executor.row_order import RowOrderError
+from headrace.errors import ManifestError, MediaError, StageContractError, StorageError
+from headrace.executor.tracebacks import RemoteError
 from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ATTEMPT, StatusCell
 from headrace.storage.failures import StoreAccessError
 
@@ -33,7 +32,7 @@ def is_input_fault(error: BaseException) -> bool:
 
 def is_job_fault(error: BaseException) -> bool:
     """Return whether `error` is a fault of the worker or the job, which no input can cause."""
-    return isinstance(error, StoreAccessError | ManifestError | RowOrderError)
+    return isinstance(error, StoreAccessError | ManifestError | StageContractError)
 
 
 def may_be_transient(error: BaseException) -> bool:
@@ -65,6 +64,15 @@ class NetworkObserver:
     def observe_children(self) -> None:
         self._events.update(_PROCESS_EVENTS)
 
+    @contextlib.contextmanager
+    def ignore_children(self) -> Iterator[None]:
+        """Do not count a process that the engine itself starts in this block."""
+        self._events.difference_update(_PROCESS_EVENTS)
+        try:
+            yield
+        finally:
+            self.observe_children()
+
     def scan_sockets(self) -> None:
         if self.uses_network or time.monotonic() < self._scan_time_s + _SOCKET_SCAN_INTERVAL_S:
             return
@@ -77,21 +85,11 @@ class NetworkObserver:
         if isinstance(error, StorageError):  # `Failure.is_storage_error` needs fewer failures.
             return False
         self.scan_sockets()
-        return self.uses_network or _involves_os_error(error)
+        return self.uses_network or involves_os_error(error)
 
     def _record_use(self) -> None:
         self.uses_network = True
         self._status.set_uses_network()
-
-
-@dataclass(slots=True)
-class InstanceHistory:
-    """The executor's failures while one stage instance was in use, since its last success."""
-
-    # As `ExecutorStatus.failed_attempt_id`.
-    failed_attempt_id: int = NO_ATTEMPT
-    # The first attempt of each error that is not known to be harmless.
-    attempt_ids: dict[Hashable, int] = field(default_factory=dict)
 
 
 class CallHistory:
@@ -99,7 +97,6 @@ class CallHistory:
 
     An error is harmless once a call that started after it has succeeded. Errors are told apart by
     their type and the line that raised them. Fused stages share a process, and so one history.
-    A success says nothing about the failures of another instance of a stage.
 
     `set_failed_attempt` gets each new `ExecutorStatus.failed_attempt_id`, for the case of a crash.
     """
@@ -119,15 +116,6 @@ class CallHistory:
         # The stage offset and first time of each other error, and the attempt that had the first.
         self._open_errors: dict[Hashable, tuple[int, float]] = {}
         self._first_attempt_id = NO_ATTEMPT
-        # By stage offset, for the stages that have several instances.
-        self._instances: dict[int, InstanceHistory] = {}
-        # Each stage offset and error after which the same instance of that stage has succeeded.
-        self._harmless_for_instances: set[tuple[int, Hashable]] = set()
-
-    def select_instance(self, stage_offset: int, instance: InstanceHistory) -> None:
-        """Attribute the following calls of the stage to `instance`."""
-        self._instances[stage_offset] = instance
-        self._publish_failed_attempt()
 
     def record_success(self, stage_offset: int = 0, start_s: float = math.inf) -> None:
         """Record a successful call. `start_s` is needed only if calls overlap."""
@@ -140,41 +128,25 @@ class CallHistory:
                 if offset == stage_offset and time_s < start_s:
                     self._harmless_errors.add(key)
                     self._open_errors.pop(key, None)
-        if (instance := self._instances.get(stage_offset)) and instance.failed_attempt_id:
-            self._harmless_for_instances.update((stage_offset, key) for key in instance.attempt_ids)
-            instance.failed_attempt_id, instance.attempt_ids = NO_ATTEMPT, {}
-            self._publish_failed_attempt()
 
     def record_failure(self, stage_offset: int, error: BaseException, attempt_id: int) -> bool:
         """Return whether the executor was healthy when it began the attempt."""
         self._failed_ids.setdefault(stage_offset, attempt_id or UNKNOWN_ATTEMPT)
-        for instance in self._instances.values():
-            instance.failed_attempt_id = instance.failed_attempt_id or attempt_id or UNKNOWN_ATTEMPT
         self._publish_failed_attempt()
-        key = (stage_offset, type(error).__name__, _locate_error(error))
-        if is_input_fault(error):
+        key = (stage_offset, identify_error(error))
+        if is_input_fault(error) or key in self._harmless_errors:
             return True
-        is_healthy = True
-        for offset, instance in self._instances.items():
-            if (offset, key) not in self._harmless_for_instances:
-                instance.attempt_ids.setdefault(key, attempt_id)
-                if offset == stage_offset:
-                    is_healthy = attempt_id == next(iter(instance.attempt_ids.values()))
-        if key in self._harmless_errors:
-            return is_healthy
         if not self._open_errors:
             self._first_attempt_id = attempt_id
         self._open_errors.setdefault(key, (stage_offset, self._get_time_s()))
-        return is_healthy and attempt_id == self._first_attempt_id
+        return attempt_id == self._first_attempt_id
 
     def get_success_age(self, stage_offset: int) -> float | None:
         time_s = self._success_times_s[stage_offset]
         return None if time_s is None else self._get_time_s() - time_s
 
     def _publish_failed_attempt(self) -> None:
-        instance_ids = [instance.failed_attempt_id for instance in self._instances.values()]
-        attempt_ids = filter(None, [*instance_ids, *self._failed_ids.values()])
-        self._set_failed_attempt(next(attempt_ids, NO_ATTEMPT))
+        self._set_failed_attempt(next(iter(self._failed_ids.values()), NO_ATTEMPT))
 
 
 class RowTracker:
@@ -209,7 +181,7 @@ def _sample_value(value: object) -> bytes:
     return repr(value).encode() if isinstance(value, int | float | np.number) else b""
 
 
-def _involves_os_error(error: BaseException) -> bool:
+def involves_os_error(error: BaseException) -> bool:
     """Return whether `error`, or any exception that it wraps or groups, is an `OSError`."""
     errors, seen_ids = [error], set()
     while errors and not isinstance(errors[-1], OSError):
@@ -220,11 +192,14 @@ def _involves_os_error(error: BaseException) -> bool:
     return bool(errors)
 
 
-def _locate_error(error: BaseException) -> Hashable:
+def identify_error(error: BaseException) -> Hashable:
+    """Return the name of the error's type, and the line that raised it."""
+    if isinstance(error, RemoteError):
+        return error.error_key
     entry = error.__traceback__
     while entry and entry.tb_next:
         entry = entry.tb_next
-    return entry and (entry.tb_frame.f_code.co_filename, entry.tb_lineno)
+    return type(error).__name__, entry and (entry.tb_frame.f_code.co_filename, entry.tb_lineno)
 
 
 def _is_network_socket(name: str) -> bool:

@@ -7,7 +7,7 @@ import select
 import socket
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from headrace.batch.columns import Record, Row
@@ -80,6 +80,10 @@ class ExecutorContext:
         self.abandoned_ids: set[int] = set()
         # The input whose code is running, for log records. Empty in a batch of several inputs.
         self.input_id = ""
+        # `RunTask.max_heap_bytes` of the latest task.
+        self.max_heap_bytes = 0
+        # They free memory when the supervisor is short of it.
+        self.trim_listeners: list[Callable[[], None]] = [release_free_memory]
         self._read_channel(timeout_s=None)
         config = self._inbox.popleft()
         assert isinstance(config, Configure)
@@ -87,7 +91,7 @@ class ExecutorContext:
         self.retry_budget = RetryBudget(
             config.budget_bytes // _COPY_BUDGET_DIVISOR,
             lambda: self.status.read_status().attempt_id,
-            lambda error, key: self.history.record_failure(self._get_stage_offset(), error, key),
+            lambda error, key: self.history.record_failure(self.get_stage_offset(), error, key),
         )
         self._cpu_s = self._flush_s = 0.0
         self._failure_count = 0
@@ -150,6 +154,7 @@ class ExecutorContext:
     def begin_task(self, task: RunTask) -> None:
         self.network.scan_sockets()
         self.retry_budget.begin_task(task)
+        self.max_heap_bytes = task.max_heap_bytes
 
     def finish_task(
         self,
@@ -201,7 +206,7 @@ class ExecutorContext:
         exact_row_key = None if row_key == UNKNOWN_ROW else row_key
         if is_repeated:
             row_key = self.retry_budget.select_row_key(error, row_key)
-        offset = self._get_stage_offset()
+        offset = self.get_stage_offset()
         stage = self.config.stages[offset]
         kind = "invalid" if is_input_fault(error) else kind
         if kind == "timeout":
@@ -238,7 +243,7 @@ class ExecutorContext:
         """Return this process's writable private memory."""
         return int(os.pread(self._statm_fd, 128, 0).split()[5]) * mmap.PAGESIZE
 
-    def _get_stage_offset(self) -> int:
+    def get_stage_offset(self) -> int:
         activity = self.status.read_status().activity
         return activity if activity < len(self.config.stages) else 0
 
@@ -248,7 +253,8 @@ class ExecutorContext:
         except (EOFError, ConnectionError):
             os._exit(0)  # An exception could be caught by the user's code, or blamed on an input.
         if isinstance(message, TrimHeap):
-            release_free_memory()
+            for free_memory in self.trim_listeners:
+                free_memory()
             return self._read_channel(timeout_s)
         if isinstance(message, GrantBlock):
             self._grant = message

@@ -12,7 +12,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 
@@ -197,8 +197,21 @@ class CallRetries:
         return _INITIAL_FREE_RETRY_COUNT * self._has_other_rows
 
 
+class CallRepeater(Protocol):
+    """Repeats a stage's failed calls outside the process in which they have failed."""
+
+    def prepare_call(self, row: Row) -> bool: ...
+
+    def repeat_call(self, row: Row) -> Any: ...
+
+
 class RetryingFunction:
-    """A row-wise stage function, which is repeated with the row as it was before the call."""
+    """A row-wise stage function, which is repeated with the row as it was before the call.
+
+    Args:
+        repeat_function: Replaces `function` in a repeated call.
+        prepare_call: Called before the first repetition. If it returns False, there is none.
+    """
 
     def __init__(
         self,
@@ -207,8 +220,12 @@ class RetryingFunction:
         sleep: Callable[[float], None],
         *,
         has_other_rows: bool,
+        repeat_function: Callable[[Row], Any] | None = None,
+        prepare_call: Callable[[Row], bool] = lambda _: True,
     ) -> None:
         self._function = function
+        self._repeat_function = repeat_function or function
+        self._prepare_call = prepare_call
         self._budget = budget
         self._sleep = sleep
         self._has_other_rows = has_other_rows
@@ -229,7 +246,7 @@ class RetryingFunction:
             if start_s is None and not _is_immutable(original):
                 raise
             retries = CallRetries(self._budget, has_other_rows=self._has_other_rows)
-            if (delay_s := retries.plan_retry(error)) is None:
+            if (delay_s := retries.plan_retry(error)) is None or not self._prepare_call(original):
                 raise
         finally:
             if start_s is not None:
@@ -249,7 +266,7 @@ class RetryingFunction:
     def _restore_and_call(self, row: Row, original: Row) -> Any:
         row.clear()  # A filter passes this very dict on.
         row.update(isolate_row(original.copy()))
-        return self._function(row)
+        return self._repeat_function(row)
 
 
 class HeldRows(deque[Any]):

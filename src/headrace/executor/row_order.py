@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from headrace.batch.columns import Columns
-from headrace.errors import StageOutputError
+from headrace.errors import StageContractError
 
 # Larger values are compared by this many evenly spaced elements.
 _MAX_COMPARED_ELEMENTS = 256
@@ -22,7 +22,7 @@ Samples = dict[str, np.ndarray]
 _Pair = tuple[str, str]
 
 
-class RowOrderError(StageOutputError):
+class RowOrderError(StageContractError):
     """A stage returned its rows in another order. No input is at fault."""
 
 

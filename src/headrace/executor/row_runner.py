@@ -1,6 +1,5 @@
 """The executor of fused map, filter and flat_map stages."""
 
-import errno
 import itertools
 import math
 import time
@@ -8,15 +7,13 @@ from collections import deque
 from collections.abc import Iterable
 from typing import Any, NoReturn
 
-from pyroaring import BitMap
-
 from headrace.batch.columns import Columns, Row
 from headrace.batch.sequence import is_last_path, is_next_path
 from headrace.executor.allocator import FrameRetention
 from headrace.executor.context import ExecutorContext
-from headrace.executor.instances import CurrentAttempt, StaleExecutorError
 from headrace.executor.output import Destination, SegmentWriter
 from headrace.executor.stages import Rows, StageChain, convert_tensors
+from headrace.executor.state_guard import StaleExecutorError, StateGuard
 from headrace.executor.threads import set_thread_count
 from headrace.protocol.messages.executor import ReplaceExecutor, RunTask, TrimTask
 from headrace.protocol.messages.segment import Segment
@@ -42,16 +39,17 @@ class RowRunner:
         self._output = SegmentWriter(context)
         stages = context.config.stages
         self._retention = FrameRetention(context.config.budget_bytes)
+        self._guard = StateGuard(context)
+        self._instances = self._guard.construct_stages()
         self._chain = StageChain(
             stages,
             context.status.begin_step,
             context.history.record_success,
             self._divert_row,
-            context.retry_budget,
             self._record_array,
-            context.history.select_instance,
-            self._defer_row,
+            self._instances,
         )
+        self._guard.enable_retries(self._chain)
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.
         self._may_requeue = not self._is_ordered and stages[0].kind != "flat_map"
@@ -68,10 +66,8 @@ class RowRunner:
         self._is_last_segment = True
         # Whether the latest row of this run of the chain left at the split. None before the first.
         self._is_diverted: bool | None = None
-        # The inputs of which a stateful stage has seen all rows.
-        self._seen_positions = BitMap()
-        # A row in the queue of this executor's pool must not come back to it.
-        self._is_stale = False
+        # Whether this run of the chain can only confirm a failure, and emits nothing.
+        self._is_dry_run = False
 
     def serve_forever(self) -> NoReturn:
         self._output.prefetch_block()
@@ -83,12 +79,12 @@ class RowRunner:
             if is_start and segment.attempt_id not in self._context.abandoned_ids:
                 try:
                     self._run_chain(segment)
-                except StaleExecutorError as error:
-                    self._request_replacement(segment, error.__cause__)
+                except StaleExecutorError:
+                    self._request_replacement(segment)
             self._is_last_segment = True
             self._trim_overdue_task()
 
-    def _request_replacement(self, segment: Segment, cause: BaseException | None) -> NoReturn:
+    def _request_replacement(self, segment: Segment) -> NoReturn:
         """Finish the task before `segment` if possible, so that no other input starts again."""
         context, task = self._context, self._task
         is_abandoned = segment.attempt_id in context.abandoned_ids
@@ -97,29 +93,14 @@ class RowRunner:
             self._output.begin_input(segment)
             context.send_message(TrimTask(task.task_id, task.segments.index(segment)))
             self._finish_task(task)
-        # Any other error of a constructor may be an outage.
-        is_duplicate = type(cause) in (RuntimeError, ValueError) or (
-            isinstance(cause, OSError) and cause.errno == errno.EADDRINUSE
-        )
-        self._wait_for_replacement(context.stage_name if is_duplicate else "")
-
-    def _wait_for_replacement(self, stage_name: str = "") -> NoReturn:
-        self._context.send_message(ReplaceExecutor(stage_name))
+        context.send_message(ReplaceExecutor())
         while True:
-            self._context.receive_message()
+            context.receive_message()
 
     def _run_chain(self, segment: Segment) -> None:
         context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
-        is_control = self._task is not None and segment.attempt_id in self._task.control_ids
-        chain.attempt = CurrentAttempt(
-            segment.attempt_id, segment.position, is_control, is_next_path(None, segment.path)
-        )
         self._output.begin_input(segment)
-        # No instance gets a row of an input twice, or goes on after only a part of an input.
-        if self._is_ordered and segment.position in self._seen_positions:
-            self._seen_positions.clear()
-            stages = enumerate(context.config.stages)
-            self._replace_stages({i for i, s in stages if s.is_ordered and not s.is_grouped})
+        self._is_dry_run = self._guard.begin_segment(segment, self._task, chain)
         rows = self._iterate_input_rows(segment)
         # In a part of an input, a count of rows would depend on where its segments were cut.
         is_whole_input = not segment.path and segment.row_count == 1
@@ -131,20 +112,23 @@ class RowRunner:
         try:
             for row in chain.transform_rows(rows):
                 self._check_task()
-                if type(row) is Columns:
+                if self._is_dry_run:
+                    pass
+                elif type(row) is Columns:
                     self._output.append_columns(row, 0, row.row_count)
                 else:
                     self._output.append_record(convert_tensors(row) if self._feeds_writer else row)
                 del row  # Otherwise two rows exist while a generator makes the next.
+            if self._is_dry_run:
+                raise StaleExecutorError
             self._output.end_input()
-            if chain.stateful_indexes:
-                self._seen_positions.add(segment.position)
-                chain.stateful_indexes.clear()
+            chain.has_open_input = False
         except _AttemptAbandoned:
             pass
         except StaleExecutorError:
             raise
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
+            self._guard.record_failure(segment, error, is_dry_run=self._is_dry_run)
             row_key = context.status.read_status().row_key
             is_repeated = chain.has_repeated_call and not is_whole_input
             index = None if self._row_offset is None else segment.get_row_index(self._row_offset)
@@ -152,8 +136,6 @@ class RowRunner:
                 segment.attempt_id, error, row_key, is_repeated=is_repeated, row_index=index
             )
         self._retention.release_blocks()
-        if chain.stateful_indexes:
-            self._replace_stages(chain.stateful_indexes)
 
     def _record_array(self, size_bytes: int) -> None:
         if self._task and not self._task.is_retry:  # A fragmented heap may have caused the retry.
@@ -179,7 +161,7 @@ class RowRunner:
             self._output.begin_input(segment)
             self._row_count += segment.row_count
             rows = context.read_rows(segment)
-            if segment.row_count > 1 and self._may_requeue:
+            if segment.row_count > 1 and self._may_requeue and not self._is_dry_run:
                 yield from self._iterate_until_overdue(rows, segment.row_count)
             elif context.config.stages[0].is_splittable:
                 yield from (row for row in rows if not self._split_row(0, row))
@@ -217,6 +199,8 @@ class RowRunner:
             stage_count = stage_count or self._output.stage_count
         if index != stage_count or (self._is_ordered and self._is_diverted is False):
             return False
+        if self._is_dry_run:
+            return True
         try:
             self._output.append_record(row, destination=Destination(index))
         except Exception:
@@ -229,15 +213,13 @@ class RowRunner:
 
     def _split_row(self, index: int, row: Row) -> bool:
         self._context.status.begin_step(index)
-        decoder: Any = self._chain.functions[index]
+        decoder: Any = self._instances[index].function
         if parts := decoder.split_row(row):
+            if self._is_dry_run:
+                raise StaleExecutorError
             self._row_count -= 1
             self._requeue_rows(index, parts, segment_rows=1)
         return bool(parts)
-
-    def _defer_row(self, index: int, row: Row) -> None:
-        self._requeue_rows(index, [row], segment_rows=1)
-        self._is_stale |= not index
 
     def _requeue_rows(self, stage_offset: int, rows: Iterable[Row], segment_rows: int) -> None:
         destination = Destination(requeue_offset=stage_offset)
@@ -271,8 +253,6 @@ class RowRunner:
         # Waits for output credit count, so that backpressure shrinks the input window.
         busy_s = time.monotonic() - self._task_start_s
         context.finish_task(task, busy_s, row_count=self._row_count)
-        if self._is_stale:
-            self._wait_for_replacement()
         self._output.prefetch_block()
 
     def _trim_overdue_task(self) -> None:
@@ -286,7 +266,3 @@ class RowRunner:
             self._unstarted.clear()
             self._context.send_message(TrimTask(self._task.task_id, started_count))
             self._context.flush_messages()
-
-    def _replace_stages(self, indexes: set[int]) -> None:
-        self._chain.replace_stages(sorted(indexes))
-        self._chain.stateful_indexes.clear()

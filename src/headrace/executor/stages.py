@@ -1,39 +1,22 @@
 """Constructing stage functions, and fusing row-wise ones into a chain of generators."""
 
-import copy
 import functools
-import gc
 import inspect
 import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, nullcontext, suppress
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
-from headrace.executor.classification import InstanceHistory
-from headrace.executor.deferral import RowDeferrer
 from headrace.executor.groups import GroupIterator
-from headrace.executor.instance_state import StateDigest, compute_state_digest
-from headrace.executor.instances import (
-    CurrentAttempt,
-    ReconstructionError,
-    StageInstance,
-    StageInstances,
-    StaleExecutorError,
-    construct_instance,
-)
+from headrace.executor.instances import StageInstance, construct_instance
 from headrace.executor.isolation import isolate_row
-from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
-from headrace.executor.tracebacks import format_traceback
+from headrace.executor.retries import CallRepeater, RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.messages.job import StageSpec
-from headrace.protocol.status_cell import BACKOFF, IDLE, NO_ATTEMPT
-
-if TYPE_CHECKING:
-    from headrace.executor.module_guard import ModuleGuard
+from headrace.protocol.status_cell import BACKOFF
 
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
@@ -54,11 +37,8 @@ class StageChain:
         record_success: Called with a stage's index when the output of a call has been accepted.
         divert_row: Called with a stage's index and each row that an earlier stage has for it. If it
             returns True, it has taken care of the row.
-        retry_budget: If it is None, no call is repeated.
         record_array: Called with the size in bytes of each array that passes between stages.
-        select_instance: Called with a stage's index and the history of the instance that runs next.
-        requeue_row: Called with a stage's index and a row that another executor must pass to it.
-            It is None outside an executor.
+        instances: Those of `stages`, if the caller has constructed them.
     """
 
     def __init__(
@@ -67,141 +47,64 @@ class StageChain:
         begin_step: Callable[[int], None] = lambda _: None,
         record_success: Callable[[int], None] = lambda _: None,
         divert_row: Callable[[int, Row], bool] = lambda *_: False,
-        retry_budget: RetryBudget | None = None,
         record_array: Callable[[int], None] = lambda _: None,
-        select_instance: Callable[[int, InstanceHistory], None] = lambda *_: None,
-        requeue_row: Callable[[int, Row], None] | None = None,
+        instances: Sequence[StageInstance] = (),
     ) -> None:
         self._divert_row = divert_row
         self._stages = stages
         self._report_step = begin_step
         self._record_success = record_success
         self._record_array = record_array
-        # The stages that may hold state from rows that they got since the caller cleared this set.
-        self.stateful_indexes: set[int] = set()
+        # Whether an ordered flat_map has got a row since the caller cleared this.
+        self.has_open_input = False
         # If set, it is called with the number of rows that the first flat_map has yielded so far.
         self.record_yield_count: Callable[[int], None] | None = None
         # Whether a call has been repeated since the caller cleared this.
         self.has_repeated_call = False
         self._counted_index = next((i for i, s in enumerate(stages) if s.kind == "flat_map"), None)
-        self.functions: dict[int, StageFunction] = {}
-        # The caller sets this before it passes the rows of an attempt.
-        self.attempt = CurrentAttempt(NO_ATTEMPT, 0, False)
-        self._instances: dict[int, StageInstances] = {}
-        self._class_activators: dict[int, Callable[[], None]] = {}
-        self._guards: dict[int, ModuleGuard] = {}
-        self._deferrers = {
-            index: RowDeferrer(requeue_row if stage.may_defer_rows else None, index)
-            for index, stage in enumerate(stages)
-        }
-        for index, stage in enumerate(stages):
-            begin_step(index)
-            if stage.kind == "map" or stage.is_ordered or stage.is_splittable:
-                self._set_instance(index, construct_instance(stage))
-                continue
-            instances = self._instances[index] = StageInstances(
-                functools.partial(self._construct_instance, index),
-                lambda: self.attempt,
-                has_resources=bool(stage.resources),
-                is_constructed_once=stage.is_constructed_once
-                and (stage.kind == "filter" or not stage.is_retried),
-                select_history=functools.partial(select_instance, index),
-                defer_row=self._deferrers[index].defer_row,
-                inspect_state=functools.partial(self._inspect_state, index),
-                is_executor=requeue_row is not None,
-                compares_weights=bool(stage.module_variables),
-            )
-            instance = StageInstance(instances.call_function, instances.activate_classes)
-            self._set_instance(index, instance)
-        self._retrying_functions = {
-            index: self._add_retries(index, retry_budget)
-            for index, stage in enumerate(stages)
-            if retry_budget and (stage.is_retried or stage.kind != "flat_map")
-        }
-        for index in [index for index in self._instances if stages[index].module_variables]:
-            from headrace.executor import module_guard
-
-            guard = module_guard.ModuleGuard(
-                self._get_function(index),
-                stages[index].module_variables,
-                lambda: self.attempt,
-                self._instances[index].repeat_call,
-                self._deferrers[index].defer_row,
-                must_repeat_in_place=stages[index].must_repeat_in_place,
-            )
-            self._retrying_functions[index] = guard.call_function
-            self._guards[index] = guard
+        self._instances = instances or [construct_instance(stage) for stage in stages]
+        self._functions = [instance.function for instance in self._instances]
         runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
-        self._runners = [self._run_grouped if s.is_grouped else runners[s.kind] for s in stages]
+        # By stage: the generator function that turns its rows into its output.
+        self.runners: list[Callable[[Rows], Rows]] = [
+            functools.partial(self._run_grouped if stage.is_grouped else runners[stage.kind], index)
+            for index, stage in enumerate(stages)
+        ]
 
     def transform_rows(self, rows: Rows) -> Rows:
         """Return the output for `rows`. It may refer to buffers that the last stage reuses.
 
         A built-in `flat_map` may yield several rows as one `Columns`, and so may this method.
         """
-        for index, run_stage in enumerate(self._runners):
-            rows = run_stage(index, self._isolate_rows(index, rows) if index else rows)
+        for index, run_stage in enumerate(self.runners):
+            rows = run_stage(self._isolate_rows(index, rows) if index else rows)
         return rows
 
-    def replace_stages(self, indexes: Iterable[int]) -> None:
-        """Construct stages again, so that they lose their state."""
-        for index in indexes:
-            del self.functions[index], self._class_activators[index]
-            gc.collect()  # Two instances of a model may not fit.
-            try:
-                self._set_instance(index, self._construct_instance(index, frees_previous=True))
-            except Exception as error:
-                raise StaleExecutorError from error
-
-    def _set_instance(self, index: int, instance: StageInstance) -> None:
-        self.functions[index] = instance.function
-        self._class_activators[index] = instance.activate_classes
-
-    def _construct_instance(self, index: int, frees_previous: bool) -> StageInstance:
-        guard = self._guards.get(index)
-        with self._suspend_timeout(index), guard.check_construction() if guard else nullcontext():
-            return construct_instance(self._stages[index], frees_previous=frees_previous)
-
-    def _inspect_state(self, index: int, function: object) -> StateDigest:
-        with self._suspend_timeout(index):
-            return compute_state_digest(function)
-
-    @contextmanager
-    def _suspend_timeout(self, index: int) -> Iterator[None]:
-        if self.attempt.attempt_id != NO_ATTEMPT:
-            self._report_step(IDLE)
-        try:
-            yield
-        finally:
-            self._report_step(index)
+    def enable_retries(self, index: int, budget: RetryBudget, process: CallRepeater | None) -> None:
+        """Repeat the failed calls of a stage in `process`, or else in this one."""
+        stage, function = self._stages[index], self._functions[index]
+        repeat_function = process.repeat_call if process else function
+        if stage.kind == "flat_map":
+            begin_step = functools.partial(self._begin_step, index)
+            function, repeat_function = (
+                functools.partial(start_generator, item, budget, begin_step)
+                for item in (function, repeat_function)
+            )
+        self._functions[index] = RetryingFunction(
+            function,
+            budget,
+            functools.partial(self._back_off, index),
+            has_other_rows=stage.is_retried,
+            repeat_function=repeat_function,
+            prepare_call=process.prepare_call if process else lambda _: True,
+        ).call_function
 
     def _begin_step(self, index: int) -> None:
         self._report_step(index)
-        self._class_activators[index]()
-
-    def _add_retries(self, index: int, budget: RetryBudget) -> StageFunction:
-        stage, function = self._stages[index], self.functions[index]
-        if index in self._instances and (stage.is_constructed_once or stage.module_variables):
-            function = self._deferrers[index].wrap_function(function)
-        if stage.kind == "flat_map":
-            begin_step = functools.partial(self._begin_step, index)
-            function = functools.partial(start_generator, function, budget, begin_step)
-        if index in self._instances:
-            function = _preserve_call_error(function)
-        sleep = functools.partial(self._back_off, index)
-        retrying = RetryingFunction(function, budget, sleep, has_other_rows=stage.is_retried)
-        return retrying.call_function
-
-    def _get_function(self, index: int) -> StageFunction:
-        return self._retrying_functions.get(index) or self.functions[index]
+        self._instances[index].activate_classes()
 
     def _back_off(self, index: int, delay_s: float) -> None:
         self.has_repeated_call = True
-        if instances := self._instances.get(index):
-            instances.expect_repeated_call()
-            self._deferrers[index].expect_repeated_call()
-        if guard := self._guards.get(index):
-            guard.record_failure()
         self._report_step(BACKOFF + index)  # `timeout_s` applies to each try.
         time.sleep(delay_s)
         self._begin_step(index)
@@ -218,7 +121,7 @@ class StageChain:
                 yield isolate_row(held.pop(), self._record_array, fresh_column)
 
     def _run_map(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self._get_function(index)
+        stage, function = self._stages[index], self._functions[index]
         for row in rows:
             self._begin_step(index)
             held = [validate_row(function(row), stage)]
@@ -227,10 +130,9 @@ class StageChain:
             self._record_success(index)
 
     def _run_filter(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self._get_function(index)
+        stage, function = self._stages[index], self._functions[index]
         for row in rows:
             self._begin_step(index)
-            self._deferrers[index].begin_row(row)
             decision, held = function(row), [row]
             del row
             if type(decision) is not bool and (
@@ -243,13 +145,11 @@ class StageChain:
             self._record_success(index)
 
     def _run_flat_map(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self._get_function(index)
+        stage, function = self._stages[index], self._functions[index]
         record_yield_count = self.record_yield_count if index == self._counted_index else None
         for row in rows:
-            if stage.is_ordered:
-                self.stateful_indexes.add(index)
+            self.has_open_input |= stage.is_ordered
             self._begin_step(index)
-            self._deferrers[index].begin_row(row)
             output_rows = validate_rows(function(row), stage)
             del row
             yield_count = 0
@@ -264,7 +164,7 @@ class StageChain:
             self._record_success(index)
 
     def _run_grouped(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self.functions[index]
+        stage, function = self._stages[index], self._functions[index]
         first_rows = [row for row in [next(rows, None)] if row is not None]
         if not first_rows:
             return
@@ -292,26 +192,6 @@ class StageChain:
         # Earlier stages run to the end, and may fail, as they do if they are not fused.
         deque(rows, maxlen=0)
         self._record_success(index)
-
-
-def _preserve_call_error(function: StageFunction) -> StageFunction:
-    """Let a repeated call that gets no instance fail with the error of the call before it."""
-    previous_error: Exception | None = None
-
-    def call_function(row: Row) -> Any:
-        nonlocal previous_error
-        try:
-            return function(row)
-        except ReconstructionError as error:
-            raise (previous_error or error).with_traceback(None) from error.__cause__
-        except Exception as error:
-            previous_error = None
-            with suppress(Exception):  # The copy has no traceback, which would hold the instance.
-                previous_error = copy.copy(error)
-                previous_error.__notes__ = [format_traceback(error)]
-            raise
-
-    return call_function
 
 
 def convert_tensors(row: Row) -> Row:

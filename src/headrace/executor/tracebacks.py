@@ -4,6 +4,7 @@ import contextlib
 import os
 import textwrap
 import traceback
+from collections.abc import Hashable
 from pathlib import Path
 from types import TracebackType
 
@@ -18,6 +19,13 @@ _CONTEXT_TEXT = "\nDuring handling of the above exception, another exception occ
 _formatted_stacks: dict[tuple[object, ...], str] = {}
 
 
+class RemoteError(Exception):
+    """Stands for an exception of another process. A subclass has its name and its attributes."""
+
+    traceback_text: str
+    error_key: Hashable
+
+
 def format_message(error: BaseException) -> str:
     try:
         return str(error)
@@ -29,6 +37,8 @@ def format_traceback(
     error: BaseException, input_id: str = "", seen_ids: frozenset[int] = frozenset()
 ) -> str:
     """Format `error` and its chained exceptions without the engine's frames."""
+    if isinstance(error, RemoteError):
+        return error.traceback_text
     sections: list[str] = []
     current: BaseException | None = error
     separator = ""

@@ -327,7 +327,6 @@ class Pipeline:
         stage_specs = [
             structs.replace(
                 spec,
-                module_variables=packager.module_variables.get(spec.name, ()),
                 fingerprint=compute_fingerprint(stage, self.volatile_values),
                 torch_state=_read_torch_state(stage),
                 needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
@@ -463,7 +462,6 @@ class Pipeline:
                 is_async=stage.is_async,
                 reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
                 is_splittable=not is_expanded and not has_ordered_stage and _can_split(stage),
-                may_defer_rows=is_expanded and not has_ordered_stage,
                 fresh_column=_get_fresh_column(stage),
                 feeds_writer=self.table_uri is not None and index == len(self.stages) - 2,
                 max_concurrency=stage.max_concurrency,

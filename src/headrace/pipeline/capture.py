@@ -22,7 +22,6 @@ from headrace.pipeline.imported_objects import (
     is_replaced_since_import,
 )
 from headrace.pipeline.local_modules import (
-    find_local_files,
     find_local_module,
     is_library_class,
     is_library_module,
@@ -46,7 +45,6 @@ from headrace.pipeline.module_state import (
     is_set,
 )
 from headrace.pipeline.object_state import describe_class, is_bound_to_name
-from headrace.pipeline.package_state import list_package_variables
 from headrace.pipeline.pickler import CodePickler, SizeLimitError
 from headrace.pipeline.source_file import read_imported_files, read_source_file
 from headrace.units import KIB
@@ -88,8 +86,6 @@ class Capture:
         self._module_names = module_names
         self._pending: deque[Any] = deque()
         self._codes: set[CodeType] = set()
-        # The modules that the code imports, and the client has not.
-        self._unimported_names: set[str] = set()
         self.names: set[str] = set()
         # The variables that the code reads, and that hold a library's module.
         self._library_names: set[str] = set()
@@ -131,12 +127,6 @@ class Capture:
     def fills_container(self) -> bool:
         """Whether the stage's calls add items to any variable or attribute."""
         return any(fills_lasting_container(c, self._library_names) for c in self._modifications)
-
-    def list_variable_names(self) -> tuple[tuple[str, str], ...]:
-        """Return `StageSpec.module_variables`."""
-        names = {(key[0], key[1]) for key in self._values if key[0] in self.modules}
-        names |= list_package_variables(self.definitions.values(), self.names)
-        return tuple(sorted(names | {(name, "") for name in self._unimported_names}))
 
     def find_location(self, value: object) -> Location | None:
         """Return the variable that holds `value`, if it is restored before the current one."""
@@ -213,8 +203,6 @@ class Capture:
         for name in sorted(set(imported_names).union(*files.values())):
             if isinstance(module := sys.modules.get(name), ModuleType):
                 self._add_module(module, is_passed_on=True)
-            elif files and find_local_files(name):
-                self._unimported_names.add(name)
         self._codes.add(code)
         self.names |= names
 

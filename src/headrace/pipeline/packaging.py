@@ -89,8 +89,6 @@ class CodePackager:
         # The names of those that use threads, after a stage that is bound to its thread.
         self.threaded_stage_names: set[str] = set()
         self._has_thread_bound_stage = False
-        # As for `StageSpec`, by stage name.
-        self.module_variables: dict[str, tuple[tuple[str, str], ...]] = {}
         # As for `JobSpec`.
         self.name_checksums: set[int] = set()
         self._module_names: set[str] = set()
@@ -108,7 +106,6 @@ class CodePackager:
             if programs := self._package_row_classes(capture):
                 root = _DeferredCall(register_programs, (root, programs))
             data = self._pickle_program(root, capture, self._package_script(capture))
-        self.module_variables[stage_name] = capture.list_variable_names()
         if self._has_thread_bound_stage and any(map(_THREAD_PATTERN.fullmatch, capture.names)):
             self.threaded_stage_names.add(stage_name)
         self._has_thread_bound_stage |= any(map(_THREAD_BOUND_PATTERN.fullmatch, capture.names))

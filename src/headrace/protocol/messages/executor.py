@@ -12,6 +12,8 @@ from headrace.protocol.messages.status import LogRecord
 
 # A task above this share of the budget is not stacked while another is in memory.
 MAX_OVERLAP_SHARE = 1 / 20
+# The time limit of a stage's constructor, unless its `timeout_s` is longer.
+MIN_CONSTRUCTION_TIMEOUT_S = 1800.0
 
 
 class _Message(Struct, tag=True, array_like=True):
@@ -64,6 +66,10 @@ class RunTask(_Message):
     stage_count: int = 0
     # By attempt id: each `AttemptOptions.row_barriers` that is not empty.
     row_barriers: dict[int, tuple[int, ...]] | None = None
+    # Those of `control_ids` whose rows are compared.
+    replay_ids: tuple[int, ...] = ()
+    # For a filter or flat_map: the heap that fits beside one executor of each other pool.
+    max_heap_bytes: int = 0
 
 
 class GrantBlock(_Message):
@@ -190,13 +196,12 @@ class ExecutorFault(_Message):
     may_be_outage: bool = False
     # The supervisor sets this for a process that ended without a message.
     is_crash: bool = False
+    # A stage has broken its contract, so another executor would not help.
+    is_permanent: bool = False
 
 
 class ReplaceExecutor(_Message):
     """The executor's next segment needs a new process. The supervisor ends this one."""
-
-    # The stage whose constructor seems to work only once per process, if that is the reason.
-    stage_name: str = ""
 
 
 class EmitLog(_Message):

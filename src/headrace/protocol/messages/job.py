@@ -48,8 +48,6 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     is_retried: bool = False
     # The most calls in flight on the whole cluster.
     max_concurrency: int | None = None
-    # The module and name of each variable of a local module that the stage can read. "" means all.
-    module_variables: tuple[tuple[str, str], ...] = ()
     # For a class: the state of the global generator of torch, if the script has seeded it.
     torch_state: bytes = b""
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
@@ -57,15 +55,6 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     # For `store_files` into a directory: its path, and the client's `identify_root_file_system`.
     output_directory: str = ""
     client_file_system: str = ""
-    # A worker sets this once a second construction in one process has failed.
-    is_constructed_once: bool = False
-    # Another executor may repeat a call later, because no ordered stage waits for its output.
-    may_defer_rows: bool = False
-
-    @property
-    def must_repeat_in_place(self) -> bool:
-        """Whether the only alternative to repeating a call is to restart an input of many rows."""
-        return self.is_retried and not self.may_defer_rows
 
     @property
     def is_fusible(self) -> bool:

@@ -398,6 +398,9 @@ class Pool(ABC):
             ids = flow.expedited_ids.intersection([segment.attempt_id for segment in segments])
             task.is_retry = bool(ids)
             task.control_ids = tuple(key for key in ids if flow.attempts[key].role in CONTROL_ROLES)
+            task.replay_ids = tuple(
+                k for k in task.control_ids if flow.attempts[k].role != "control"
+            )
             task.retry_timeouts_s = {
                 key: options.retry_timeout_s
                 for key in ids

@@ -7,6 +7,7 @@ from functools import cached_property
 from headrace.protocol.messages.executor import RunTask, TaskDone
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.worker.events import TICK_INTERVAL_S
+from headrace.worker.execution.dataflow import MIN_ARENA_LIMIT_BYTES
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.batches import round_batch_size
@@ -32,6 +33,10 @@ class RowPool(Pool):
     def _is_source(self) -> bool:
         """Whether tasks turn a row into any number of rows, which they emit in order."""
         return any(stage.kind == "flat_map" for stage in self.stages)
+
+    @cached_property
+    def _has_filter_or_flat_map(self) -> bool:
+        return self._is_source or any(stage.kind == "filter" for stage in self.stages)
 
     @property
     def _has_distinct_executors(self) -> bool:
@@ -91,7 +96,20 @@ class RowPool(Pool):
             return
         task = self._take_task(executor, self.batch_rows)
         task.thread_count = self._compute_thread_count(executor) if self.is_model else 0
+        if self._has_filter_or_flat_map:
+            task.max_heap_bytes = self._compute_max_heap()
         self._send_task(executor, task, task.batch_rows)
+
+    def _compute_max_heap(self) -> int:
+        ledger = self.context.ledger
+        heap_sizes = [
+            ledger.get_heap(pool.executors[0].executor_id)
+            if pool.executors
+            else int(pool.monitor.meter.peak_heap_bytes)
+            for pool in self._pools
+            if pool is not self
+        ]
+        return ledger.capacity_bytes - sum(heap_sizes) - MIN_ARENA_LIMIT_BYTES
 
     def _would_waste_timeout(self, executor: ExecutorState) -> bool:
         """Return whether the next input may hang again, and `executor` may be broken."""

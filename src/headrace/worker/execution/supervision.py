@@ -5,6 +5,7 @@ import signal
 from msgspec.structs import replace
 
 from headrace.protocol.messages.executor import (
+    MIN_CONSTRUCTION_TIMEOUT_S,
     AttemptDropped,
     AttemptsFailed,
     BatchFailed,
@@ -41,7 +42,6 @@ from headrace.worker.planning.profile import START_HEAP_BYTES
 
 _MAX_FAULT_COUNT = 3
 _RESTART_DELAY_S = 0.2
-_MIN_CONSTRUCTION_TIMEOUT_S = 1800.0
 # The mapped size of pyarrow. It is reserved when the writer starts, before a model can take it.
 _WRITER_LIBRARY_BYTES = 112 * MIB
 # A paused executor is replaced after this long, because it may hold rows of other workers.
@@ -173,11 +173,6 @@ class Supervision:
             case EmitLog():
                 context.add_log(message.record)
             case ReplaceExecutor():
-                for item in self._pools.values():  # A fused stage is in several pools.
-                    item.stages = [
-                        replace(s, is_constructed_once=True) if s.name == message.stage_name else s
-                        for s in item.stages
-                    ]
                 self.stop_executor(executor)
             case ExecutorFault():
                 executor.record_fault(message)
@@ -384,7 +379,7 @@ class Supervision:
             if not self._unbatch_inputs(executor):
                 self.fail_input(executor, "timeout", "TimeoutError", problem)
             self.stop_executor(executor)
-        elif executor.step_s > max(stage.timeout_s, _MIN_CONSTRUCTION_TIMEOUT_S):
+        elif executor.step_s > max(stage.timeout_s, MIN_CONSTRUCTION_TIMEOUT_S):
             message = f"stage {stage.name!r} was not constructed within {executor.step_s:.0f} s"
             executor.record_fault(ExecutorFault(message))
             self.stop_executor(executor)
@@ -414,6 +409,9 @@ class Supervision:
 
     def _count_fault(self, pool: Pool, executor: ExecutorState, fault: ExecutorFault) -> None:
         message = fault.message
+        if fault.is_permanent:
+            self._context.report_fault(message)
+            return
         if pool.executors and not (executor.is_ready or pool.layout.slot_count):
             # The copies may have exhausted something that the plan does not see, such as a device.
             pool.record_eviction()
