@@ -10,7 +10,6 @@ import deltalake
 import pytest
 
 import headrace as hr
-from tests.support.expected_failures import build_xfail_param
 
 pytestmark = pytest.mark.slow
 
@@ -54,7 +53,7 @@ def count_errors(row):
 def score_with_cache(row, directory, interval):
     SEEN_KEYS.add(row["key"])
     if row["key"] % 10 == 9:
-        fail_once(f"{directory}/failed-{row['key']}-{os.getpid()}")
+        fail_once(f"{directory}/failed-{row['key']}")
     yield from [row] * (row["key"] % interval == 0)
 def check_and_score(row, directory, check_key):
     if is_new := check_key(row):
@@ -202,15 +201,7 @@ def test_filter_that_drops_new_rows_and_fails_after_recording_one_loses_no_row(
     assert (tmp_path / "attempts").read_text() == "x"
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "check_variable",
-        pytest.param(
-            "check_last_key", marks=pytest.mark.xfail(strict=True, reason="no container has grown")
-        ),
-    ],
-)
+@pytest.mark.parametrize("name", ["check_variable", "check_last_key"])
 def test_filter_before_an_ordered_stage_that_fails_after_recording_a_row_loses_none(
     run_job, module, tmp_path, name
 ):
@@ -238,8 +229,7 @@ def test_errors_on_dropped_rows_after_a_constructor_that_works_once(run_job, tmp
     keys = run_job(build_long_input(tmp_path).filter(Scorer, resources=resources))["key"]
 
     assert sorted(keys) == list(range(2, 201, 2))
-    # Of the 28 errors, only those before the worker knows about the constructor restart the input.
-    assert len((tmp_path / "attempts").read_text()) < 10
+    assert (tmp_path / "attempts").read_text() == "x"
 
 
 def test_filter_that_notes_its_row_before_an_ordered_stage_restarts_no_input(
@@ -257,7 +247,7 @@ def test_call_that_logs_and_counts_its_error_is_repeated_in_place(run_job, modul
     assert run_job(rows.filter(module.count_errors))["key"] == list(range(0, 50, 5))
 
 
-def test_data_that_the_first_call_loads_needs_no_new_executor(run_job, module, tmp_path):
+def test_only_the_restarted_input_needs_a_new_executor(run_job, module, tmp_path):
     def fail_once(group):
         if (rows := list(group))[0]["key"] == 19:
             module.fail_once(tmp_path / "failed")
@@ -266,7 +256,8 @@ def test_data_that_the_first_call_loads_needs_no_new_executor(run_job, module, t
     rows = build_rows().filter(module.check_label, resources={"slot": 1})
     pids = run_job(rows.flat_map_groups(fail_once))["pid"]
 
-    assert pids == pids[:1] * 40
+    assert len(pids) == 40
+    assert len(set(pids)) == 2
 
 
 @pytest.mark.parametrize("resources", [None, {"slot": 1}])
@@ -296,19 +287,7 @@ def test_constructor_that_works_once_per_process(run_job, tmp_path, method, reso
 
 @pytest.mark.parametrize("resources", [None, {"slot": 1}])
 @pytest.mark.parametrize(
-    "name",
-    [
-        "RandomModel",
-        "IntegerModel",
-        "ScalingModel",
-        "InsertingModel",
-        pytest.param(
-            "AppendingModel",
-            marks=pytest.mark.xfail(
-                reason="no check sees a file", strict=True, raises=AssertionError
-            ),
-        ),
-    ],
+    "name", ["RandomModel", "IntegerModel", "ScalingModel", "InsertingModel", "AppendingModel"]
 )
 def test_constructor_that_changes_its_module_gives_all_rows_one_weight(
     run_job, module, tmp_path, name, resources
@@ -345,7 +324,7 @@ def test_retry_of_the_input_that_has_loaded_the_data_keeps_its_rows(run_job, mod
 
 
 @pytest.mark.parametrize("interval", [1, 5])
-def test_call_that_fills_a_cache_is_repeated_in_place(run_job, module, tmp_path, interval):
+def test_call_that_fills_a_cache_is_repeated(run_job, module, tmp_path, interval):
     rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(50)])
     rows = rows.flat_map(module.score_with_cache, fn_args=[tmp_path, interval])
 
@@ -398,7 +377,6 @@ def test_constructor_that_works_once_loses_no_row_to_hidden_state(run_job, tmp_p
     assert run_job(getattr(rows, method)(Deduplicator))["key"] == list(range(20))
 
 
-@pytest.mark.xfail(reason="no instance can repeat the call", strict=True, raises=AssertionError)
 def test_flat_map_whose_constructor_works_once_does_not_restart_its_input(run_job, tmp_path):
     class Expander:
         def __init__(self):
@@ -417,10 +395,7 @@ def test_flat_map_whose_constructor_works_once_does_not_restart_its_input(run_jo
     assert (tmp_path / "0").read_text() == "x"
 
 
-@pytest.mark.parametrize(
-    "is_ordered",
-    [False, build_xfail_param(True, reason="no row is deferred before an ordered stage")],
-)
+@pytest.mark.parametrize("is_ordered", [False, True])
 @pytest.mark.parametrize("state", ["module", "duration"])
 def test_filter_does_not_restart_its_input_for_each_transient_error(
     run_job, module, tmp_path, state, is_ordered
@@ -433,12 +408,10 @@ def test_filter_does_not_restart_its_input_for_each_transient_error(
 
     run_job(rows.flat_map_groups(lambda group: group) if is_ordered else rows)
 
-    assert len((tmp_path / "attempts").read_text()) <= 4  # Four rows fail once each.
+    assert (tmp_path / "attempts").read_text() == "x"
 
 
-@pytest.mark.parametrize(
-    "first_key", [21, build_xfail_param(25, reason="no kept row shows that the set is no cache")]
-)
+@pytest.mark.parametrize("first_key", [21, 25])
 def test_filter_before_an_ordered_stage_that_fails_in_an_early_call_loses_no_row(
     run_job, module, tmp_path, first_key
 ):

@@ -5,7 +5,7 @@ import sys
 import pytest
 
 from headrace.errors import MediaError
-from headrace.executor.classification import CallHistory, InstanceHistory
+from headrace.executor.classification import CallHistory
 
 OBSERVER_SCRIPT = """
 import socket, subprocess, sys
@@ -79,26 +79,3 @@ def test_failed_attempt_is_published_until_its_stage_succeeds():
     assert failed_ids[-1] == 7
     history.record_success(1)
     assert failed_ids[-1] == 0
-
-
-@pytest.mark.parametrize("first_offset", [0, 1], ids=["same_stage", "later_stage"])
-@pytest.mark.parametrize("is_same_instance", [False, True])
-def test_only_a_success_on_the_same_instance_shows_that_it_is_healthy(
-    first_offset, is_same_instance
-):
-    failed_ids = []
-    history, instance = CallHistory(2, set_failed_attempt=failed_ids.append), InstanceHistory()
-    history.select_instance(0, instance)
-    assert history.record_failure(first_offset, ValueError(), 1)
-    assert not history.record_failure(0, RuntimeError(), 2)
-
-    history.select_instance(0, instance if is_same_instance else InstanceHistory())
-    history.record_success(1)
-    history.record_success(0)
-    history.select_instance(0, instance)
-
-    assert failed_ids[-1] == (0 if is_same_instance else 1)
-    assert history.record_failure(0, RuntimeError(), 3) == is_same_instance
-    history.select_instance(0, InstanceHistory())
-    assert history.record_failure(first_offset, ValueError(), 4)
-    assert history.record_failure(0, RuntimeError(), 5) == is_same_instance
