@@ -15,7 +15,10 @@ from functools import cache
 from urllib.parse import unquote, urlsplit
 
 from headrace.storage.backends.origins import Origin, find_proxy_url, parse_origin
+from headrace.storage.backends.socks import SOCKS_SCHEMES, open_tunnel
+from headrace.storage.failures import StoreAccessError
 from headrace.storage.threads import SmallStackPool, use_small_stacks
+from headrace.storage.uri import redact_text
 from headrace.units import KIB
 
 # A client hides the status of a failed CONNECT, and takes any other status for the store's. So a
@@ -38,13 +41,30 @@ _Routes = dict[Origin, str]
 def register_urls(urls: list[str], variable_prefix: str) -> str:
     """Return the URL of a proxy that reaches only the origins of `urls`.
 
-    Returns "" if the first URL is invalid, or if one needs a user's proxy that is no HTTP proxy.
+    Raises:
+        StoreAccessError: The first URL is invalid, or needs a kind of proxy that is not supported.
     """
-    origins = list(map(parse_origin, urls))
-    routes = {origin: find_proxy_url(origin, variable_prefix) for origin in filter(None, origins)}
-    if not origins[0] or not all(map(parse_origin, filter(None, routes.values()))):
-        return ""
+    if not (endpoint := parse_origin(urls[0])):
+        raise StoreAccessError(f"the endpoint {redact_text(urls[0])!r} is no valid HTTP URL")
+    origins = filter(None, map(parse_origin, urls))
+    routes = {origin: find_proxy_url(origin, variable_prefix) for origin in origins}
+    routes = {origin: url for origin, url in routes.items() if not url or _is_supported(url)}
+    if endpoint not in routes:
+        raise StoreAccessError(
+            f"the proxy for the endpoint {endpoint.host} must be a valid URL with the scheme http, "
+            "https, socks5 or socks5h. Set another one, or add that host to NO_PROXY."
+        )
     return _start_proxy(os.getpid()).register_routes(routes)
+
+
+def _is_supported(proxy_url: str) -> bool:
+    return bool(parse_origin("http://" + proxy_url.partition("://")[2])) and (
+        _is_socks_url(proxy_url) or bool(parse_origin(proxy_url))
+    )
+
+
+def _is_socks_url(proxy_url: str) -> bool:
+    return proxy_url.partition("://")[0].lower() in SOCKS_SCHEMES
 
 
 class _Proxy:
@@ -103,12 +123,16 @@ async def _relay_connection(
 ) -> None:
     peer = parse_origin(proxy_url) or origin
     async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-        peer_reader, peer_writer = await asyncio.open_connection(
-            peer.host,
-            peer.port,
-            ssl=bool(proxy_url) and peer.scheme == "https",
-            happy_eyeballs_delay=0.3,
-        )
+        if _is_socks_url(proxy_url):
+            peer_reader, peer_writer = await open_tunnel(proxy_url, origin)
+            proxy_url = ""  # The tunnel is like a direct connection.
+        else:
+            peer_reader, peer_writer = await asyncio.open_connection(
+                peer.host,
+                peer.port,
+                ssl=bool(proxy_url) and peer.scheme == "https",
+                happy_eyeballs_delay=0.3,
+            )
     if origin.scheme == "http":
         requests = _forward_requests(reader, peer_writer, head, proxy_url)
     else:

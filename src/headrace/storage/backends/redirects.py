@@ -49,7 +49,7 @@ def build_proxy_options(options: dict[str, str]) -> dict[str, str]:
         urls.append("https://login.microsoftonline.com")
     proxy_url = register_urls(urls, "AWS" if "aws_endpoint" in options else "AZURE")
     # No host is under the domain "invalid". The option overrides AWS_PROXY_EXCLUDES.
-    return {"proxy_url": proxy_url, "proxy_excludes": "excluded.invalid"} if proxy_url else {}
+    return {"proxy_url": proxy_url, "proxy_excludes": "excluded.invalid"}
 
 
 def is_blocked_redirect(error: BaseException) -> bool:
