@@ -4,7 +4,9 @@ import base64
 import os
 import select
 import socket
+import socketserver
 import ssl
+import threading
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
 from http.client import BadStatusLine, HTTPConnection
@@ -18,7 +20,7 @@ from headrace.errors import StorageError
 from headrace.storage.backends import http
 from headrace.storage.backends.origins import find_proxy_url, parse_origin
 from headrace.storage.backends.redirects import BlockedRedirectError, build_proxy_options
-from headrace.storage.failures import StoreUnavailableError
+from headrace.storage.failures import StoreAccessError, StoreUnavailableError
 from headrace.storage.store import open_store
 from tests.storage.test_redirected_tokens import OBJECT_HEADERS, SECRET
 from tests.support.http_server import LoopbackServer
@@ -75,6 +77,12 @@ def start_server(request, tls_context):
         yield start_server
 
 
+def copy_between_sockets(first, second):
+    peers = {first: second, second: first}
+    while data := (source := select.select(peers, [], [])[0][0]).recv(65536):
+        peers[source].sendall(data)
+
+
 @pytest.fixture
 def proxy_requests(monkeypatch):
     """The first request of each connection to the user's proxy, which reaches only loopback."""
@@ -90,9 +98,7 @@ def proxy_requests(monkeypatch):
             else:
                 lines = [request.requestline, *map(": ".join, request.headers.items()), "", ""]
                 upstream.sendall("\r\n".join(lines).encode())
-            peers = {upstream: request.connection, request.connection: upstream}
-            while data := (source := select.select(peers, [], [])[0][0]).recv(65536):
-                peers[source].sendall(data)
+            copy_between_sockets(upstream, request.connection)
 
     with closing(LoopbackServer(relay_connection)) as server:
         handler_type = server.RequestHandlerClass
@@ -224,10 +230,81 @@ def test_no_proxy_has_networks_and_domains(monkeypatch, host, is_excluded):
     assert url == ("" if is_excluded else "http://proxy.example:3128")
 
 
-@pytest.mark.xfail(reason="the relay has no SOCKS client", strict=True, raises=AssertionError)
-def test_redirects_are_restricted_behind_a_socks_proxy(monkeypatch):
-    monkeypatch.setenv("ALL_PROXY", "socks5://127.0.0.1:1")
+@pytest.fixture
+def socks_proxy():
+    """A SOCKS5 proxy that reaches only loopback, and records the target of each request."""
 
-    options = build_proxy_options({"aws_endpoint": "http://127.0.0.1:2", "aws_region": "us-east-1"})
+    class Handler(socketserver.StreamRequestHandler):
+        rbufsize = 0
 
-    assert "proxy_url" in options
+        def read_field(self, size_bytes=None):
+            size_bytes = self.read_field(1)[0] if size_bytes is None else size_bytes
+            return self.connection.recv(size_bytes, socket.MSG_WAITALL)
+
+        def handle(self):
+            _, methods = self.read_field(1), self.read_field()
+            self.wfile.write(bytes([5, max(methods)]))
+            if 2 in methods:
+                _, user_name, password = self.read_field(1), self.read_field(), self.read_field()
+                is_refused = (user_name, password) != (b"user", b"p@ss")
+                self.wfile.write(bytes([1, is_refused]))
+                if is_refused:
+                    return
+            host = self.read_field({1: 4, 3: None, 4: 16}[self.read_field(4)[3]])
+            port = int.from_bytes(self.read_field(2))
+            server.targets.append((host, port))
+            with socket.create_connection(("127.0.0.1", port)) as upstream:
+                self.wfile.write(b"\5\0\0\3\5proxy\0\0")
+                copy_between_sockets(upstream, self.connection)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads, server.block_on_close, server.targets = True, False, []
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("prefix", ["socks5://", "socks5h://user:p%40ss@"])
+def test_redirects_are_restricted_behind_a_socks_proxy(
+    monkeypatch, socks_proxy, start_server, open_bucket, prefix
+):
+    def handle_request(request):
+        if request.command == "GET":
+            request.send_body(b"data", headers=OBJECT_HEADERS)
+        else:
+            request.send_body(b"", 303, {"Location": f"{target_endpoint}/object"})
+
+    monkeypatch.setenv("ALL_PROXY", f"{prefix}127.0.0.1:{socks_proxy.server_address[1]}")
+    target_requests = []
+    target_endpoint = start_server(target_requests.append)
+    store = open_bucket(endpoint := start_server(handle_request))
+
+    assert store.read("clip") == b"data"
+    with pytest.raises(BlockedRedirectError):
+        store.put("clip", b"")
+
+    assert not target_requests
+    targets = {(host == b"localhost", port) for host, port in socks_proxy.targets}
+    assert targets == {("socks5h" in prefix, parse_origin(endpoint).port)}
+
+
+def test_refused_socks_password_never_gives_a_direct_connection(
+    monkeypatch, socks_proxy, start_http_server, open_bucket
+):
+    monkeypatch.setenv(
+        "ALL_PROXY", f"socks5://user:other@127.0.0.1:{socks_proxy.server_address[1]}"
+    )
+    requests = []
+
+    with pytest.raises(StoreUnavailableError):
+        open_bucket(start_http_server(requests.append)).read("clip")
+
+    assert not requests
+
+
+@pytest.mark.parametrize("url", ["socks4://127.0.0.1:1", "socks5://127.0.0.1:x", "ftp://127.0.0.1"])
+def test_unsupported_proxy_is_refused(monkeypatch, url):
+    monkeypatch.setenv("ALL_PROXY", url)
+
+    with pytest.raises(StoreAccessError, match="socks5h"):
+        build_proxy_options({"aws_endpoint": "http://127.0.0.1:2", "aws_region": "us-east-1"})
