@@ -9,7 +9,7 @@ import pytest
 from headrace.errors import StorageError
 from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.fetcher import Fetcher
-from headrace.storage.reader import is_object_file, open_version
+from headrace.storage.reader import is_object_file, iterate_ranges, open_version
 from headrace.units import KIB, MIB
 from tests.support.fetching import fetch_all
 
@@ -80,3 +80,23 @@ def test_large_object_is_a_file_if_its_store_can_seek(start_http_server, accept_
     small, large = pickle.loads(pickle.dumps(results))
     assert (is_object_file(small), is_object_file(large)) == (False, is_file)
     assert (large.read() if is_file else large) == CONTENT[:100]
+
+
+@pytest.mark.parametrize("can_prefetch", [False, True])
+def test_ascending_ranges_share_requests(can_prefetch):
+    version = RecordedVersion()
+    version.can_prefetch = can_prefetch
+    ranges = [(offset, 100) for offset in range(0, len(CONTENT) + MIB, 100 * KIB)] + [(5, 3)]
+
+    chunks = list(iterate_ranges(open_version(version), ranges))
+
+    assert chunks == [CONTENT[offset : offset + size_bytes] for offset, size_bytes in ranges]
+    assert len(version.ranges) == 9
+    assert max(size_bytes for _, size_bytes in version.ranges) <= 8 * MIB
+
+
+def test_failure_of_a_later_block_is_raised():
+    ranges = [(offset, 100) for offset in range(0, len(CONTENT), MIB)]
+
+    with pytest.raises(StorageError, match="the object changed"):
+        list(iterate_ranges(open_version(RecordedVersion(max_offset=20 * MIB)), ranges))

@@ -1,15 +1,14 @@
 """A seekable, picklable file on top of range reads."""
 
-import copy
 import io
 import os
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
-from typing import Any, BinaryIO, Protocol, cast
+from itertools import islice
+from typing import Any, BinaryIO, NamedTuple, Protocol, cast
 
-from headrace.errors import StorageError
-from headrace.storage.threads import SmallStackPool, start_call
+from headrace.storage.threads import start_call
 from headrace.storage.uri import redact_text
 from headrace.units import KIB, MIB
 
@@ -19,17 +18,13 @@ _MAXIMUM_READAHEAD_BYTES = 4 * MIB
 _MAXIMUM_SKIP_BYTES = 256 * KIB
 # From this length of a run, the next range is requested while the current one is consumed.
 _PREFETCH_RUN_BYTES = 4 * _MAXIMUM_READAHEAD_BYTES
-# The first requests show whether a server supports ranges.
-_SEQUENTIAL_RANGE_COUNT = 16
-_MAXIMUM_THREAD_COUNT = 32
-_RANGES_PER_BATCH = 1024
+# `iterate_ranges` reads a remote object in blocks of at most this size, and this many at a time.
+_BLOCK_BYTES = 8 * MIB
+_CONCURRENT_BLOCK_COUNT = 3
 
 
 class ObjectVersion(Protocol):
-    """One version of an object. Implementations are picklable.
-
-    An optional `can_read_concurrently`, by default `can_prefetch`, allows a copy for each thread.
-    """
+    """One version of an object. Implementations are picklable."""
 
     uri: str
     size_bytes: int
@@ -59,11 +54,6 @@ def is_object_file(file: object) -> bool:
     return isinstance(file, _ObjectReader)
 
 
-def is_remote_file(file: object) -> bool:
-    """Return whether `file` comes from `open_version`, and each seek in it costs a request."""
-    return isinstance(file, _ObjectReader) and not file.name.startswith("/")
-
-
 def read_without_readahead(file: BinaryIO, offset: int, size_bytes: int) -> bytes:
     """Return up to `size_bytes` bytes from `offset`. The position of `file` may change."""
     if not isinstance(file, _ObjectReader):
@@ -74,31 +64,51 @@ def read_without_readahead(file: BinaryIO, offset: int, size_bytes: int) -> byte
     return version.read_range(offset, size_bytes) if size_bytes > 0 else b""
 
 
-def iterate_ranges(file: BinaryIO, ranges: list[tuple[int, int]]) -> Iterator[bytes]:
-    """Yield `read_without_readahead` for each offset and size, overlapping remote requests."""
-    for index, byte_range in enumerate(ranges):
-        if index == _SEQUENTIAL_RANGE_COUNT and isinstance(file, _ObjectReader):
-            version = cast(_RangeReader, file.raw).version
-            if getattr(version, "can_read_concurrently", version.can_prefetch):
-                yield from _read_concurrently(version, ranges[index:])
-                return
-        yield read_without_readahead(file, *byte_range)
+def iterate_ranges(file: BinaryIO, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+    """Yield `read_without_readahead` for each offset and size.
+
+    Ascending ranges of a remote object share their requests, which include the bytes between them.
+    """
+    if not isinstance(file, _ObjectReader) or file.name.startswith("/"):
+        yield from (read_without_readahead(file, *byte_range) for byte_range in ranges)
+        return
+    reader = cast(_RangeReader, file.raw)
+    blocks = _group_ranges(ranges)
+    prefetch_count = _CONCURRENT_BLOCK_COUNT - 1 if reader.version.can_prefetch else 0
+    prefetches: deque[tuple[_Block, Future[bytes]]] = deque()
+    block, request = next(blocks, None), None
+    while block:
+        reader.set_buffer(0, b"")
+        for later in islice(blocks, prefetch_count - len(prefetches)):
+            prefetches.append((later, start_call(read_without_readahead, file, *later.extent)))
+        data = request.result() if request else read_without_readahead(file, *block.extent)
+        # A file of one block need not be requested again.
+        reader.set_buffer(block.offset, data)
+        for offset, size_bytes in block.ranges:
+            yield data[offset - block.offset : offset - block.offset + size_bytes]
+        del data
+        block, request = prefetches.popleft() if prefetches else (next(blocks, None), None)
 
 
-def _read_concurrently(version: ObjectVersion, ranges: list[tuple[int, int]]) -> Iterator[bytes]:
-    def read_copy(byte_range: tuple[int, int]) -> bytes:
-        with open_version(copy.copy(version)) as file:
-            return read_without_readahead(file, *byte_range)
+class _Block(NamedTuple):
+    offset: int
+    ranges: list[tuple[int, int]]
 
-    thread_count = min(_MAXIMUM_THREAD_COUNT, 1 + len(ranges) // _SEQUENTIAL_RANGE_COUNT)
-    read_count = 0
-    with suppress(StorageError), SmallStackPool(thread_count) as pool:
-        while batch := ranges[read_count : read_count + _RANGES_PER_BATCH]:
-            for data in pool.map(read_copy, batch):
-                read_count += 1
-                yield data
-    # A server may limit its concurrent requests. Any other error occurs again.
-    yield from map(read_copy, ranges[read_count:])
+    @property
+    def extent(self) -> tuple[int, int]:
+        return self.offset, max(map(sum, self.ranges)) - self.offset
+
+
+def _group_ranges(ranges: Iterable[tuple[int, int]]) -> Iterator[_Block]:
+    block = None
+    for offset, size_bytes in ranges:
+        if block and not block.offset <= offset <= block.offset + _BLOCK_BYTES - size_bytes:
+            yield block
+            block = None
+        block = block or _Block(offset, [])
+        block.ranges.append((offset, size_bytes))
+    if block:
+        yield block
 
 
 class _RangeReader(io.RawIOBase):
@@ -145,6 +155,11 @@ class _RangeReader(io.RawIOBase):
         if self._owner is None:
             self.version.close()
         super().close()
+
+    def set_buffer(self, offset: int, data: bytes) -> None:
+        """Serve later reads from `data`, which is the content at `offset`."""
+        self._buffer, self._buffer_offset, self._prefetch = memoryview(data), offset, None
+        self._run_offset = offset + len(data)
 
     def _read_view(self, size_bytes: int) -> memoryview:
         if self._offset >= self.version.size_bytes:

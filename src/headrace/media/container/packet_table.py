@@ -2,7 +2,6 @@
 
 import io
 import itertools
-from collections.abc import Iterator
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
@@ -17,19 +16,13 @@ from headrace.media.validation.bitstream import (
     MPEG_CODECS,
     PACKET_HEAD_BYTES,
     PARSED_CODECS,
-    SLICE_HEAD_BYTES,
     HeaderParser,
-    PacketHeaders,
 )
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import iterate_boxes, read_at
 from headrace.media.validation.order_counts import OrderCount
 from headrace.media.validation.parameter_sets import ParameterTracker
-from headrace.storage.reader import is_remote_file, iterate_ranges
-
-# Most packets have their first slice within this many bytes.
-_FIRST_READ_BYTES = 256
-_PACKETS_PER_BATCH = 4096
+from headrace.storage.reader import iterate_ranges
 
 
 class PacketTable(NamedTuple):
@@ -40,6 +33,7 @@ class PacketTable(NamedTuple):
         order_counts: The counters of the H.264 or HEVC keyframes that may affect the segment,
             by index. After a join of open GOPs, which timestamps need not show, FFmpeg may drop
             frames.
+        is_scanned: The table comes from the packets, which needs no `inspect_packets`.
     """
 
     pts: NDArray[np.int64]
@@ -47,10 +41,11 @@ class PacketTable(NamedTuple):
     is_keyframe: NDArray[np.bool_]
     is_discarded: NDArray[np.bool_]
     order_counts: dict[int, OrderCount]
+    is_scanned: bool = False
 
 
-def read_mp4_table(source: OpenStream, end_s: float) -> PacketTable | None:
-    """Return the table from the index of an MP4 file, if it allows skipping up to `end_s`."""
+def read_mp4_table(source: OpenStream) -> PacketTable | None:
+    """Return the table from the index of an MP4 file. `inspect_packets` adds `order_counts`."""
     stream, file = source.stream, source.file
     if source.format_name != "mov" or not 0 < stream.frames == len(stream.index_entries):
         return None
@@ -68,11 +63,39 @@ def read_mp4_table(source: OpenStream, end_s: float) -> PacketTable | None:
     pts = table.pts + delays
     if stream.start_time is None or table.is_discarded.all():
         return None
-    table = table._replace(pts=pts - pts[~table.is_discarded].min() + stream.start_time)
-    with preserve_offset(file):
-        return (
-            _inspect_packets(source, table, end_s) if stream.cctx.name in PARSED_CODECS else table
-        )
+    return table._replace(pts=pts - pts[~table.is_discarded].min() + stream.start_time)
+
+
+def inspect_packets(source: OpenStream, table: PacketTable, end_s: float) -> bool:
+    """Read the packets of an MP4 file up to `end_s`, and add their `order_counts` to `table`.
+
+    Returns:
+        False if a keyframe depends on the parameter sets of earlier packets.
+    """
+    decoder, entries = source.stream.cctx, source.stream.index_entries
+    if decoder.name not in PARSED_CODECS:
+        return True
+    parameters, parser, clock = (
+        ParameterTracker(decoder),
+        HeaderParser(decoder),
+        StreamClock(source),
+    )
+    keyframes = np.flatnonzero(table.is_keyframe).tolist()
+    late_indices = (i for i in keyframes if clock.convert_timestamp(int(table.pts[i])) > end_s)
+    # The other codecs have parameters only in keyframes.
+    is_read = table.is_keyframe | (decoder.name in MPEG_CODECS)
+    indices = np.flatnonzero(is_read[: next(late_indices, len(entries)) + 1]).tolist()
+    read_entries = map(entries.__getitem__, indices)
+    ranges = ((entry.pos, min(entry.size, PACKET_HEAD_BYTES)) for entry in read_entries)
+    with preserve_offset(source.file):
+        for index, head in zip(indices, iterate_ranges(source.file, ranges), strict=True):
+            headers, is_keyframe = parser.parse_headers(head), bool(table.is_keyframe[index])
+            parameters.inspect_headers(headers, is_keyframe)
+            if not parameters.has_independent_keyframes:
+                return False
+            if is_keyframe and (order_count := parameters.parse_order_count(headers)):
+                table.order_counts[index] = order_count
+    return True
 
 
 def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
@@ -99,7 +122,7 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
                 break
     except MediaError:
         return None
-    return _build_table(entries, order_counts) if entries else None
+    return _build_table(entries, order_counts)._replace(is_scanned=True) if entries else None
 
 
 def _build_table(
@@ -108,46 +131,6 @@ def _build_table(
     values = np.fromiter(itertools.chain.from_iterable(entries), np.int64)
     pts, offsets, is_keyframe, is_discarded = values.reshape(len(entries), -1).T
     return PacketTable(pts, offsets, is_keyframe > 0, is_discarded > 0, order_counts)
-
-
-def _inspect_packets(source: OpenStream, table: PacketTable, end_s: float) -> PacketTable | None:
-    """Return `table`, or None if a keyframe before `end_s` depends on earlier parameter sets.
-
-    Each packet of a remote file costs a request, so there only the keyframes are read.
-    """
-    parameters, clock = ParameterTracker(source.stream.cctx), StreamClock(source)
-    parser, is_remote = HeaderParser(source.stream.cctx), is_remote_file(source.file)
-    entries = source.stream.index_entries
-    keyframes = np.flatnonzero(table.is_keyframe).tolist()
-    late_indices = (i for i in keyframes if clock.convert_timestamp(int(table.pts[i])) > end_s)
-    is_read = table.is_keyframe | (not is_remote and source.stream.cctx.name in MPEG_CODECS)
-    indices = np.flatnonzero(is_read[: next(late_indices, len(entries)) + 1]).tolist()
-    for index, headers in _read_headers(source, parser, indices):
-        entry = entries[index]
-        parameters.inspect_headers(headers, entry.is_keyframe)
-        if not parameters.has_independent_keyframes:
-            return None
-        if entry.is_keyframe and (order_count := parameters.parse_order_count(headers)):
-            table.order_counts[index] = order_count
-    return table
-
-
-def _read_headers(
-    source: OpenStream, parser: HeaderParser, indices: list[int]
-) -> Iterator[tuple[int, PacketHeaders]]:
-    """Yield each of `indices` with the headers of its packet."""
-    entries = source.stream.index_entries
-    for start in range(0, len(indices), _PACKETS_PER_BATCH):
-        pending_indices, headers_by_index = indices[start : start + _PACKETS_PER_BATCH], {}
-        for size_bytes in (_FIRST_READ_BYTES, PACKET_HEAD_BYTES):
-            ranges = [(entries[i].pos, min(entries[i].size, size_bytes)) for i in pending_indices]
-            heads = zip(pending_indices, iterate_ranges(source.file, ranges), strict=True)
-            pending_indices = []
-            for index, data in heads:
-                headers = headers_by_index[index] = parser.parse_headers(data)
-                if len(headers.slice_head) < SLICE_HEAD_BYTES and entries[index].size > size_bytes:
-                    pending_indices.append(index)
-        yield from headers_by_index.items()
 
 
 def _find_sample_boxes(file: BinaryIO, track_index: int) -> dict[bytes, tuple[int, int]]:

@@ -49,6 +49,7 @@ class VideoDecoder(Decoder):
             start <= timestamp_s < end are kept. A null is no bound.
         crop: "center" cuts the frame to the aspect ratio of `size` before scaling it.
         tolerate_damage: Keep what can be decoded of a damaged file, and add "is_damaged".
+        trust_index: Seek in an MP4 file without inspecting the packets that are skipped.
     """
 
     fps: float | None = None
@@ -60,6 +61,11 @@ class VideoDecoder(Decoder):
     end_column: str | None = None
     crop: Crop | None = None
     tolerate_damage: bool = False
+    # True reads only the index and the needed GOPs of an MP4 file: 1% of a 10-minute file for 8
+    # frames, instead of all of it. It is off because a file that was joined from several encodes
+    # can then give wrong pixels or frame indexes without an error. Turn it on to take segments or
+    # few frames from long remote files that each come from one encode. See journal/remote-mp4.md.
+    trust_index: bool = False
 
     def __post_init__(self) -> None:
         require_library("av")
@@ -99,7 +105,9 @@ class VideoDecoder(Decoder):
 
         file, columns = extract_file(row)
         selection, damage = self._build_selection(row), DamageLog(self.tolerate_damage)
-        return VideoSampler(file, selection, self.size, self.crop, damage), columns
+        return VideoSampler(
+            file, selection, self.size, self.crop, damage, self.trust_index
+        ), columns
 
     def _build_selection(self, row: Row) -> FrameSelection:
         start_s = _get_bound(row, self.start_column, default_s=-math.inf)

@@ -50,7 +50,7 @@ class FrameIndex:
     """
 
     def __init__(self, table: PacketTable, clock: StreamClock, is_complete: bool) -> None:
-        self._table = table
+        self.table = table
         self._is_complete = is_complete
         self._convert_timestamp, self._tick_s = clock.convert_timestamp, clock.tick_s
         order = np.argsort(table.pts)
@@ -62,10 +62,10 @@ class FrameIndex:
         is_entry[0] = True
         self._entry_indices = np.flatnonzero(is_entry)
 
-    def is_reliable(self) -> bool:
-        """Return whether each packet gives one frame. At a cut or a join, some give none."""
-        pts, entry_indices = self._table.pts, self._entry_indices
-        if not self._table.is_keyframe[0] or not len(self._pts) or self._pts[0] < pts[0]:
+    def has_ordered_timestamps(self) -> bool:
+        """Return whether the timestamps identify the frames, and those of each GOP are later."""
+        pts, entry_indices = self.table.pts, self._entry_indices
+        if not self.table.is_keyframe[0] or not len(self._pts) or self._pts[0] < pts[0]:
             return False
         earliest_pts = np.minimum.reduceat(pts, entry_indices)
         latest_pts = np.maximum.reduceat(pts, entry_indices)
@@ -74,10 +74,17 @@ class FrameIndex:
         intervals = np.diff(self._pts)
         # One late timestamp makes its frame seem the last one, which only decoding it corrects.
         is_last_reordered = len(intervals) and self._packet_indices[-1] < self._packet_indices[-2]
-        if is_last_reordered and intervals[-1] - intervals.min() > MAX_JITTER_S / self._tick_s:
-            return False
-        if self._table.order_counts:
+        return not (
+            is_last_reordered and intervals[-1] - intervals.min() > MAX_JITTER_S / self._tick_s
+        )
+
+    def is_continuous(self) -> bool:
+        """Return whether each packet gives one frame. At a join of open GOPs, some give none."""
+        if self.table.order_counts:
             return self._has_continuous_order_counts()
+        pts, entry_indices, intervals = self.table.pts, self._entry_indices, np.diff(self._pts)
+        earliest_pts = np.minimum.reduceat(pts, entry_indices)
+        latest_pts = np.maximum.reduceat(pts, entry_indices)
         # After a join, leading pictures refer to a GOP that is lost.
         is_uneven = np.abs(np.log(intervals[1:] / intervals[:-1])) >= np.log(_MAX_INTERVAL_RATIO)
         uneven_pts = self._pts[1:-1][is_uneven]
@@ -86,7 +93,7 @@ class FrameIndex:
         return not ((earliest_pts < pts[entry_indices])[1:].any() and (starts < stops).any())
 
     def _has_continuous_order_counts(self) -> bool:
-        table = self._table
+        table = self.table
         ranks = np.searchsorted(np.sort(table.pts), table.pts[list(table.order_counts)]).tolist()
         pairs = itertools.pairwise(zip(ranks, table.order_counts.values(), strict=True))
         return all(
@@ -101,17 +108,17 @@ class FrameIndex:
         pts = self._pts.tolist()
         start = max(0, bisect.bisect_left(pts, start_s, key=self._convert_timestamp) - 1)
         times_s = map(self._convert_timestamp, pts[start:])
-        keyframe_flags = self._table.is_keyframe[self._packet_indices[start:]].tolist()
+        keyframe_flags = self.table.is_keyframe[self._packet_indices[start:]].tolist()
         frames = map(Frame, itertools.count(start), times_s, keyframe_flags)
         return selection.select_frames(frames, self._tick_s)
 
     def get_frame(self, frame_index: int) -> Frame:
-        is_keyframe = bool(self._table.is_keyframe[self._packet_indices[frame_index]])
+        is_keyframe = bool(self.table.is_keyframe[self._packet_indices[frame_index]])
         return Frame(frame_index, self._convert_timestamp(int(self._pts[frame_index])), is_keyframe)
 
     def build_plan(self, frames: list[Frame]) -> DecodingPlan:
         """Return the plan for `frames`, which are in order."""
-        table = self._table
+        table = self.table
         required_frames = {0: self.get_frame(0)} | {frame.frame_index: frame for frame in frames}
         last_index = int(np.searchsorted(self._pts, table.pts[-1]))
         # A packet that is cut off gives no frame, which changes the index of later frames.
@@ -153,6 +160,6 @@ class FrameIndex:
 
         A leading picture of an open GOP is shown before its keyframe, and needs the previous GOP.
         """
-        entry_pts = self._table.pts[self._entry_indices]
+        entry_pts = self.table.pts[self._entry_indices]
         entries = np.searchsorted(entry_pts, self._pts[frame_indices], "right") - 1
         return self._entry_indices[entries], self._packet_indices[frame_indices] + 1

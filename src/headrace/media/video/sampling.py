@@ -12,7 +12,7 @@ from typing import BinaryIO
 
 import av
 
-from headrace.media.container.packet_table import read_mp4_table, scan_packets
+from headrace.media.container.packet_table import inspect_packets, read_mp4_table, scan_packets
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream, open_stream
 from headrace.media.container.timestamps import StreamClock
@@ -39,6 +39,7 @@ class VideoSampler:
     size: Size | None
     crop: Crop | None
     damage: DamageLog
+    trust_index: bool
 
     def decode_frames(self, plan: DecodingPlan | None = None) -> Iterator[Frame]:
         """Yield all selected frames, or those of `plan`, which comes from `split_video`."""
@@ -48,6 +49,7 @@ class VideoSampler:
                 source = self._open_stream(stack)
                 if not plan:
                     source, index = self._build_index(source, stack)
+                    self._check_packets(source, index)
                     plan = index.build_plan(index.select_frames(self.selection))
                 for frame in self._decode_plan(source, plan):
                     next_index = frame.frame_index + 1
@@ -74,6 +76,8 @@ class VideoSampler:
             frames = index.select_frames(self.selection)
             parts = index.split_frames(frames, _PART_PIXELS / frame_pixels, _MAX_PART_COUNT)
             if len(parts) > 1:
+                # A part has no way to withdraw the rows of later ones, so none checks its own.
+                self._check_packets(source, index)
                 # Otherwise many parts could find a mismatch, and decode the file from its start.
                 for _ in self._decode_plan(source, index.build_plan(frames[-1:])):
                     pass
@@ -89,15 +93,22 @@ class VideoSampler:
         """Return the stream, at its start, and its index, or raise `PlanMismatchError`."""
         if not can_skip_packets(source) or self.damage.is_damaged:
             raise PlanMismatchError("the format allows no plan")
-        mp4_table = read_mp4_table(source, self.selection.end_s)
-        table = mp4_table or scan_packets(source, self.selection.end_s)
+        table = read_mp4_table(source) or scan_packets(source, self.selection.end_s)
         index = table and FrameIndex(table, StreamClock(source), source.has_declared_size)
-        if not index or not index.is_reliable():
+        if not index or not index.has_ordered_timestamps():
             raise PlanMismatchError("the packets do not predict the frames")
-        if not mp4_table:
+        if index.table.is_scanned:
             stack.close()
             source = self._open_stream(stack)
         return source, index
+
+    def _check_packets(self, source: OpenStream, index: FrameIndex) -> None:
+        """Raise `PlanMismatchError` unless every keyframe gives the frames of a full decode."""
+        table, end_s = index.table, self.selection.end_s
+        if not (table.is_scanned or self.trust_index or inspect_packets(source, table, end_s)):
+            raise PlanMismatchError("a keyframe depends on earlier parameter sets")
+        if not index.is_continuous():
+            raise PlanMismatchError("the packets after a join give no frames")
 
     def _decode_plan(self, source: OpenStream, plan: DecodingPlan) -> Iterator[Frame]:
         converter = FrameConverter(source.stream, self.size, self.crop)

@@ -108,7 +108,7 @@ class PlanDecoder:
             packet = next(self._packets, None)
         if packet is None or packet.is_corrupt:
             raise PlanMismatchError("a packet is missing or incomplete")
-        # A plan for MP4 is made from the heads of its packets at most.
+        # A plan for MP4 is made from the heads of its packets, or from its index alone.
         if self._is_mp4:
             self._parameters.inspect_packet(packet)
             if not self._parameters.has_independent_keyframes:

@@ -120,10 +120,6 @@ class _HttpVersion:
         # Where the body of the open response ends.
         self.size_bytes = self._stop_offset = self._info.size_bytes
 
-    @property
-    def can_read_concurrently(self) -> bool:
-        return not self._ignores_ranges
-
     def __getstate__(self) -> dict[str, object]:
         return {**self.__dict__, "_response": None}
 
