@@ -1,10 +1,8 @@
 """A long video is read in ranges, and is decoded in parts."""
 
 import io
-import itertools
 import os
 import pickle
-import threading
 from dataclasses import dataclass, field
 
 import av
@@ -13,9 +11,10 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.errors import MediaError, StorageError
+from headrace.errors import MediaError
 from headrace.media.validation.bitstream import HeaderParser
 from headrace.media.video import VideoDecoder, sampling, skipping
+from headrace.storage import reader
 from headrace.storage.reader import open_version
 from tests.support.media_files import build_noise, encode_video, join_videos
 
@@ -64,13 +63,13 @@ def small_parts(monkeypatch):
         ({"frame_count": 3}, {}),
     ],
 )
-def test_few_frames_of_an_mp4_file_are_read_in_ranges(options, row):
+def test_few_frames_of_an_mp4_file_are_read_in_ranges_if_its_index_is_trusted(options, row):
     stored = StoredObject(encode_recording(frame_count=1000, audio_s=40))
-    decoder = VideoDecoder(**options)
+    decoder = VideoDecoder(**options, trust_index=True)
 
     rows = list(decoder({**row, "data": open_version(stored)}))
 
-    np.testing.assert_equal(rows, list(decoder({**row, "data": stored.data})))
+    np.testing.assert_equal(rows, list(VideoDecoder(**options)({**row, "data": stored.data})))
     assert len(rows) in (3, 25)
     assert sum(stored.read_sizes) < stored.size_bytes / 8
 
@@ -183,7 +182,8 @@ def test_job_commits_a_split_recording_whole_and_in_order(tmp_path):
     assert len(table["pid"].unique()) > 1
 
 
-@pytest.mark.parametrize(("uri", "is_keyframe"), [("memory://video", True), ("/video", False)])
+@pytest.mark.parametrize("is_keyframe", [False, True])
+@pytest.mark.parametrize("uri", ["/video", "memory://video"])
 def test_seek_does_not_skip_a_parameter_set_that_occurs_once(uri, is_keyframe, monkeypatch):
     monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
     data, expected_frames = encode_with_one_changed_set(is_keyframe)
@@ -195,37 +195,22 @@ def test_seek_does_not_skip_a_parameter_set_that_occurs_once(uri, is_keyframe, m
     assert np.array_equal([row["frame"] for row in rows], expected_frames[55:])
 
 
-@pytest.mark.xfail(strict=True, reason="only the keyframes of a remote file are inspected")
-def test_seek_in_a_remote_file_does_not_skip_a_parameter_set_between_keyframes(monkeypatch):
-    test_seek_does_not_skip_a_parameter_set_that_occurs_once("memory://video", False, monkeypatch)
-
-
+@pytest.mark.parametrize("can_prefetch", [False, True])
 @pytest.mark.parametrize("change", ["", "chroma-qp-offset=6"])
-def test_keyframes_of_a_remote_file_are_requested_concurrently(change, monkeypatch):
-    barrier, has_overlapped = threading.Barrier(2), threading.Event()
-    call_indices = itertools.count()
-
-    class RemoteObject(StoredObject):
-        can_read_concurrently = True
-
-        def read_range(self, offset, size_bytes):
-            if size_bytes == 256 and next(call_indices) in (30, 31):
-                barrier.wait(60)
-                has_overlapped.set()
-            return super().read_range(offset, size_bytes)
-
+def test_remote_file_of_many_blocks_gives_the_rows_of_a_local_one(
+    change, can_prefetch, monkeypatch
+):
     monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
+    monkeypatch.setattr(reader, "_BLOCK_BYTES", 100_000)
     recordings = [encode_recording("mpegts", f"keyint=2:{text}", 80) for text in ("", change)]
     data = join_videos(recordings, "mp4", repeats_parameters=False)
-    decoder = VideoDecoder(start_column="start")
+    file = open_version(StoredObject(data, can_prefetch=can_prefetch))
 
-    rows = list(decoder({"data": open_version(RemoteObject(data)), "start": 6}))
+    rows = list(VideoDecoder(start_column="start")({"data": file, "start": 6}))
 
-    assert has_overlapped.is_set()
     np.testing.assert_equal(rows, list(VideoDecoder()({"data": data, "start": 6}))[150:])
 
 
-@pytest.mark.xfail(strict=True, reason="each earlier keyframe is inspected", raises=AssertionError)
 def test_late_segment_of_a_remote_file_takes_fewer_requests_than_it_has_keyframes():
     offsets = []
 
@@ -241,22 +226,20 @@ def test_late_segment_of_a_remote_file_takes_fewer_requests_than_it_has_keyframe
     assert len(offsets) < 40
 
 
-def test_keyframes_are_read_in_sequence_if_concurrent_requests_fail():
-    class LimitedObject(StoredObject):
-        can_read_concurrently = True
+@pytest.mark.parametrize(
+    ("options", "block_bytes"), [({"frame_count": 3}, 2**20), ({"fps": 10}, 2**30)]
+)
+def test_remote_file_is_read_once_for_few_frames_or_if_it_is_one_block(
+    options, block_bytes, monkeypatch
+):
+    monkeypatch.setattr(sampling, "_MIN_SPLIT_DURATION_S", 1)
+    monkeypatch.setattr(reader, "_BLOCK_BYTES", block_bytes)
+    stored, decoder = StoredObject(encode_recording(frame_count=1000)), VideoDecoder(**options)
+    row = {"data": open_version(stored)}
 
-        def read_range(self, offset, size_bytes):
-            if threading.get_ident() != thread_id:
-                raise StorageError("HTTP 403")
-            return super().read_range(offset, size_bytes)
-
-    thread_id, data = threading.get_ident(), encode_recording(parameters="keyint=2")
-
-    rows = VideoDecoder(start_column="start")(
-        {"data": open_version(LimitedObject(data)), "start": 4}
-    )
-
-    assert len(list(rows)) == 20
+    assert decoder.split_row(row) is None and list(decoder(row))
+    assert sum(stored.read_sizes) < 1.15 * stored.size_bytes
+    assert len(stored.read_sizes) < 50
 
 
 def encode_with_one_changed_set(is_keyframe):
