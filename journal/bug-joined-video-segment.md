@@ -16,7 +16,7 @@ Both guesses are gone. `order_counts.py` reads the picture order count of each H
 
 The head of every packet of a local MP4 file is inspected, and of every keyframe of a remote one. `trailers.py` shortens the last packet of a raw stream if a separate decoder accepts it only then.
 
-Still open: in a remote file, a parameter set that occurs only between keyframes. Finding it takes a request for each packet.
+Still open: in a remote file, a parameter set that occurs only between keyframes. Finding it takes a request for each packet. [remote-mp4.md](remote-mp4.md) closes it.
 
 ## Cost
 

@@ -14,7 +14,9 @@ to the user's proxy, selected as `obstore` would. A random password keeps other 
 location itself and requests it from a client without credentials. Other requests fail.
 
 The endpoints of Amazon S3 and Azure themselves get no proxy, like the default ones, so a portal's connection string costs nothing.
-A SOCKS proxy disables the fix, because the relay does not speak that protocol; neither do `fetch()` on S3 and the HTTP store.
+A SOCKS proxy first disabled the fix, because the relay did not speak that protocol. It now opens a SOCKS5 tunnel, and refuses any proxy or endpoint
+that it cannot relay, so no configuration turns it off. Refusing SOCKS too was the alternative, but it would have left such users no way to the store. A library was not
+added for one handshake. `fetch()` on S3 and the HTTP store follow redirects themselves, and do not use a SOCKS proxy.
 
 Rejected: sending all such reads through `urllib`, which opens a connection per request and leaves listings exposed.
 
