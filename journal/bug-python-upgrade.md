@@ -6,6 +6,7 @@
 
 **Cause.** `describe_syntax` includes the field `is_lazy`, which 3.15 adds to those statements.
 
-**Not fixed.** Ignoring the field would refuse the unchanged scripts of all such tables that 3.15 has written. The refusal needs `on_change="keep"` once.
+**Fix.** Ignoring the field in the stored digests would refuse the unchanged scripts of all such tables that 3.15 has written, so the bug stayed open at first.
+The digests of [the whole state](fingerprint-without-exemptions.md) omit it, and decide once a table has them.
 
-**Test.** `tests/known_issues/test_python_upgrade.py`.
+**Test.** `test_import_has_one_digest_in_every_version_of_python` in `tests/pipeline/test_fingerprint_state.py`.
