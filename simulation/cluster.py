@@ -1,8 +1,12 @@
 """A simulated cluster, with a service manager and a client that sees the job through."""
 
+import math
+
+from msgspec.structs import replace
+
 from headrace.coordinator.scheduling.membership import describe_unserved_stage
 from simulation.clock import Clock, Process
-from simulation.coordinator import FENCED_MESSAGE, CoordinatorHost
+from simulation.coordinator import FENCED_MESSAGE, REFUSED_MESSAGE, CoordinatorHost
 from simulation.network import Network
 from simulation.scenario import Scenario
 from simulation.table import Store, Table
@@ -10,6 +14,9 @@ from simulation.worker import WorkerHost
 from simulation.world import World
 
 _POLL_INTERVAL_S = 0.25
+_FAULTY_ADDRESS = "faulty"
+# It outlasts one exclusion. While it is connected, invalid inputs wait for its return.
+_FAULTY_LIFETIME_S = 40.0
 
 
 class Cluster(Process):
@@ -33,6 +40,12 @@ class Cluster(Process):
 
     def _restart_processes(self) -> None:
         world = self.world
+        is_due = world.scenario.has_faulty_worker and world.table.outputs
+        if is_due and _FAULTY_ADDRESS not in world.workers:
+            world.faulty_address = _FAULTY_ADDRESS
+            spec = replace(world.scenario.workers[0], address=_FAULTY_ADDRESS)
+            world.workers[_FAULTY_ADDRESS] = WorkerHost(world, spec)
+            self.call_later(_FAULTY_LIFETIME_S, self._remove_faulty_worker)
         for host in (self.coordinator, *world.workers.values()):
             if host.is_alive or self.clock.now_s < self.restart_times_s.get(host.address, 0.0):
                 continue
@@ -40,6 +53,11 @@ class Cluster(Process):
                 world.workers[host.address] = WorkerHost(world, host.spec)
             else:
                 self.coordinator = CoordinatorHost(world, self.coordinator.records)
+
+    def _remove_faulty_worker(self) -> None:
+        if self.world.faulty_address:
+            self.world.workers[_FAULTY_ADDRESS].kill()
+            self.restart_times_s[_FAULTY_ADDRESS] = math.inf
 
     def _poll_job(self) -> None:
         coordinator = self.coordinator
@@ -58,7 +76,7 @@ class Cluster(Process):
                 and outage.end_s >= self.clock.now_s - status.elapsed_s
                 for outage in self.world.stage_outages
             )
-            if is_outage or status.message in (FENCED_MESSAGE, *unserved_messages):
+            if is_outage or status.message in (FENCED_MESSAGE, REFUSED_MESSAGE, *unserved_messages):
                 self.replace_job_id()
                 return
             assert status.state == "succeeded", f"job {status.state}: {status.message}"

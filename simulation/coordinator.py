@@ -5,21 +5,24 @@ from functools import partial
 from typing import Any, assert_never
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError
-from headrace.protocol.messages.control import GrantLease, WorkerMessage
+from headrace.protocol.messages.control import AdmitWorker, GrantLease, StartRun, WorkerMessage
 from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.outcome import DataFile
 from headrace.protocol.messages.requests import CancelJob, Request, SubmitJob
 from headrace.protocol.messages.rewrite import RewriteResult, RewriteTask
 from headrace.protocol.messages.source import FileSource
+from headrace.protocol.messages.status import LogRecord
 from simulation.arena import build_input_record
 from simulation.network import Host, Socket
 from simulation.world import World
 
 FENCED_MESSAGE = "a newer job has taken over the table"
+REFUSED_MESSAGE = "the table holds the output of another pipeline"
 _CLIENT_CONNECTION_ID = 0
 _IDLE_POLL_INTERVAL_S = 0.1
 _COMPETITOR_PREFIX = "competitor"
@@ -41,6 +44,8 @@ class CoordinatorHost(Host):
         self._sockets: dict[int, Socket] = {}
         self._open_job_id: str | None = None
         self._open_count = self._epoch = 0
+        # Whether the run has been told of committed rows, with which it can check a worker.
+        self._has_sample = False
         # The commit in flight, the tasks that it awaits by id, and the copies that it has.
         self._commit: commands.Commit | None = None
         self._awaited_tasks: dict[str, RewriteTask] = {}
@@ -83,13 +88,17 @@ class CoordinatorHost(Host):
 
     def _handle_event(self, build_event: _EventBuilder) -> None:
         event = build_event(self.clock.now_s)
+        if isinstance(event, events.RunOpened) and event.job_id == self._open_job_id:
+            self._has_sample = bool(self._world.table.select_sample(event.snapshot.outputs))
+        elif isinstance(event, events.CommitFinished) and self._commit:
+            self._has_sample |= any(bundle.row_count for bundle in self._commit.bundles)
         issued = self._machine.handle_event(event)
         self.clock.record_step(self.name, [event], issued)
         self._machine.check_invariants()
         if isinstance(event, events.RunOpened) and not event.snapshot.is_audited:
             self._run_operation(event.job_id, self._audit_manifest)
-        if isinstance(event, events.RunOpened) and event.snapshot.needs_sample:
-            self._run_operation(event.job_id, self._select_sample)
+        if isinstance(event, events.RunOpened) and event.snapshot.outputs:
+            self._run_operation(event.job_id, partial(self._select_sample, event.snapshot.outputs))
         for command in issued:
             self._execute_command(command)
 
@@ -98,6 +107,7 @@ class CoordinatorHost(Host):
             case commands.SendMessage(connection_id, message):
                 if connection_id != _CLIENT_CONNECTION_ID:
                     self._sockets[connection_id].send(message)
+                    self._record_admission(self._sockets[connection_id], message)
             case commands.OpenRun(job_id) if job_id.startswith(_COMPETITOR_PREFIX):
                 self.call_later(0.01, partial(self._open_competing_job, job_id))
             case commands.SendLease(_, name) | commands.CloseRun(name) if name.startswith(
@@ -122,8 +132,8 @@ class CoordinatorHost(Host):
             case commands.SaveHistory(number, history):
                 if record := self.records.get(number):
                     self.records[number] = replace(record, history=history)
-            case commands.LogEvent():
-                pass
+            case commands.LogEvent(_, record):
+                self._check_event(record)
             case commands.DeleteJob(sequence_number):
                 del self.records[sequence_number]
             case commands.OpenRun(job_id):
@@ -141,14 +151,33 @@ class CoordinatorHost(Host):
                     self._run_operation(job_id, self._apply_commit)
             case commands.CompareOutputs(job_id):
                 self._run_operation(job_id, partial(self._compare_outputs, command))
-            case commands.ApplyVerdict():
-                raise AssertionError(f"replay: an unchanged pipeline was refused: {command}")
+            case commands.ApplyVerdict(job_id):
+                # Only the faulty worker is connected, among those of one of its stages.
+                assert self._world.scenario.has_faulty_worker, f"replay: {command}"
+                refuse = partial(events.OperationFailed, job_id=job_id, message=REFUSED_MESSAGE)
+                self._run_operation(job_id, lambda _: refuse)
             case commands.FinishRun(job_id):
                 self._finish_when_idle(job_id)
             case commands.CloseRun():
                 self._open_job_id = None
             case _:
                 assert_never(command)
+
+    def _record_admission(self, socket: Socket, message: object) -> None:
+        """Repair the faulty worker if it joins a run that has no rows to check it with."""
+        if isinstance(message, StartRun | AdmitWorker) and message.admission.is_admitted:
+            is_own_run = not message.run_id.startswith(_COMPETITOR_PREFIX)
+            is_provisional = isinstance(message, StartRun) and message.is_provisional
+            is_faulty = socket.remote.host.address == self._world.faulty_address
+            if is_faulty and is_own_run and not (is_provisional or self._has_sample):
+                self._world.faulty_address = None
+
+    def _check_event(self, record: LogRecord) -> None:
+        world = self._world
+        if record.event_kind == "worker_excluded" and "other rows" in record.text:
+            assert record.worker_id.startswith("faulty"), f"healthy worker excluded: {record}"
+        if "joined unchecked" in record.text and record.worker_id.startswith("faulty"):
+            world.faulty_address = None  # The job's status says so.
 
     def _run_operation(self, job_id: str, operation: Callable[[str], _EventBuilder]) -> None:
         """Apply `operation` and deliver its result in a later step, so a fault can lose it."""
@@ -189,8 +218,8 @@ class CoordinatorHost(Host):
         duplicates = self._world.table.audit_manifest(self._epoch)
         return lambda now_s: events.AuditFinished(now_s, job_id, duplicates)
 
-    def _select_sample(self, job_id: str) -> _EventBuilder:
-        row_counts = self._world.table.select_sample()
+    def _select_sample(self, outputs: BitMap, job_id: str) -> _EventBuilder:
+        row_counts = self._world.table.select_sample(outputs)
         return lambda now_s: events.SampleSelected(now_s, job_id, list(row_counts), row_counts)
 
     def _compare_outputs(self, command: commands.CompareOutputs, job_id: str) -> _EventBuilder:

@@ -29,6 +29,7 @@ def remove_worker(cluster: Cluster, duration_s: float) -> None:
     """Kill a worker permanently, unless a stage would be left without one."""
     world, worker = cluster.world, _choose_worker(cluster)
     others = [item.spec for item in world.workers.values() if item.is_alive and item is not worker]
+    others = [spec for spec in others if spec.address != world.faulty_address]
     is_spare = all(any(spec.can_run(stage) for spec in others) for stage in world.scenario.stages)
     _kill_host(cluster, worker, math.inf if is_spare else duration_s)
 

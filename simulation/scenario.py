@@ -51,6 +51,8 @@ class Row(NamedTuple):
     row_index: int
     # The stage that must process the row next.
     stage_index: int
+    # A faulty worker has computed it, or a row that it derives from.
+    is_wrong: bool = False
 
 
 @dataclass(slots=True)
@@ -75,6 +77,8 @@ class Scenario:
     tick_interval_s: float = 0.3
     # Whether the final commit waits until no worker has an attempt, which exposes leaked ones.
     awaits_idle_workers: bool = True
+    # Whether a copy of the first worker that computes wrong rows joins after the first commit.
+    has_faulty_worker: bool = False
 
     @property
     def has_control(self) -> bool:
@@ -86,13 +90,13 @@ class Scenario:
         )
 
     def apply_stage(self, row: Row) -> list[Row]:
-        position, row_index, stage_index = row
+        position, row_index, stage_index, is_wrong = row
         kind = self.stages[stage_index].kind
         if self.stages[stage_index].name.startswith("flat_map"):
             row_count = self.inputs[position].row_count
-            return [Row(position, index, stage_index + 1) for index in range(row_count)]
+            return [Row(position, index, stage_index + 1, is_wrong) for index in range(row_count)]
         is_dropped = kind == "filter" and (position + row_index) % 3 == 0
-        return [] if is_dropped else [Row(position, row_index, stage_index + 1)]
+        return [] if is_dropped else [Row(position, row_index, stage_index + 1, is_wrong)]
 
     def compute_rows(self, position: int, stage_index: int) -> list[Row]:
         """Return the rows of an input that reach `stage_index` in a sequential run."""
@@ -106,7 +110,9 @@ class Scenario:
         profile = self.inputs[row.position]
         if (defect := profile.defect) is None:
             return None
-        if [row] != self.compute_rows(row.position, profile.stage_index)[-1:]:
+        if [row._replace(is_wrong=False)] != self.compute_rows(row.position, profile.stage_index)[
+            -1:
+        ]:
             return None
         if defect == "flaky":
             profile.defect = None

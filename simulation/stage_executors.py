@@ -87,6 +87,11 @@ class StageExecutor(Executor):
             return None
         return size_bytes
 
+    def apply_stage(self, row: Row) -> list[Row]:
+        if self.host.worker.address == self.host.worker.world.faulty_address:
+            row = row._replace(is_wrong=True)
+        return self.scenario.apply_stage(row)
+
     def fail_attempt(self, attempt_id: int) -> None:
         stage = self.status.read_status().select_stage(self.stages)
         # A real executor reports `row_key=0` like this until a retry in place has helped.
@@ -151,13 +156,13 @@ class RowExecutor(StageExecutor):
             if attempt_id in self.abandoned_ids:
                 return
             if (expected_rows := self._expected_rows.get(row.stage_index)) is not None:
-                assert row == expected_rows.popleft(), f"order: {row} is not the next row"
+                assert row[:3] == expected_rows.popleft()[:3], f"order: {row} is not the next row"
             if row.stage_index == self.stage_index + len(self.stages):
                 yield from self.output.append_row(row)
             elif (held_bytes := (yield from self.call_stage([row]))) is None:
                 self.fail_attempt(attempt_id)
             else:
-                yield from self._push_rows(attempt_id, self.scenario.apply_stage(row))
+                yield from self._push_rows(attempt_id, self.apply_stage(row))
                 self.free_heap(held_bytes)
 
 
@@ -201,7 +206,7 @@ class BatchExecutor(StageExecutor):
                 continue
             if index == 0:
                 self.output.begin_input(segment)
-            yield from self.output.append_row(*self.scenario.apply_stage(row))
+            yield from self.output.append_row(*self.apply_stage(row))
             if index == segment.row_count - 1:
                 self.output.cut_segment(is_last=True)
 

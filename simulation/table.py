@@ -127,12 +127,13 @@ class Table:
             ],
             committed_count=len(job_positions & self.outputs),
             job_errors=job_positions & self.errors,
-            needs_sample=bool(self.outputs),
+            needs_replay=bool(self.outputs) and not job_positions.intersect(self.outputs),
+            needs_sample=job_positions.intersect(self.outputs),
         )
 
-    def select_sample(self) -> dict[int, int]:
-        """Return the number of rows of some outputs that have any."""
-        row_counts = {key: len(self._read_rows(key, None) or ()) for key in self.outputs}
+    def select_sample(self, outputs: BitMap) -> dict[int, int]:
+        """Return the number of rows of some of `outputs` that have any."""
+        row_counts = {key: len(self._read_rows(key, None) or ()) for key in outputs}
         return dict([item for item in row_counts.items() if item[1]][:16])
 
     def compare_outputs(self, command: CompareOutputs) -> Differences | None:

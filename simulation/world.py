@@ -29,6 +29,8 @@ class World:
     table: Table
     # Workers resolve this each time that they connect.
     coordinator_address: str = "coordinator"
+    # The worker at this address computes wrong rows.
+    faulty_address: str | None = None
     stage_outages: list[StageOutage] = field(default_factory=list)
     # The latest worker at each address, which may be dead.
     workers: dict[str, WorkerProcess] = field(default_factory=dict)

@@ -50,6 +50,8 @@ class _Candidate:
     verdict: Verdict | None = None
     # The number of stages that had no admitted worker when its latest trial started.
     unserved_count: int = 0
+    # The same for the trial of `verdict`.
+    verdict_unserved_count: int = 0
     # If its sample has failed: `RecentOutputs.commit_count` at that time.
     failed_commit_count: int | None = None
 
@@ -166,7 +168,13 @@ class WorkerChecks:
     def _apply_majority(self) -> None:
         """Decide about the job if no admitted worker remains, and most candidates differ."""
         time_s, candidates = self._context.time_s, self._list_awaited_candidates()
-        verdicts = [candidate.verdict for candidate in candidates if candidate.verdict]
+        # A worker that was admitted since then may have shown that another one was the cause.
+        unserved_count = len(self._context.routes.list_unserved_indexes()) if candidates else 0
+        verdicts = [
+            candidate.verdict
+            for candidate in candidates
+            if candidate.verdict and candidate.verdict_unserved_count <= unserved_count
+        ]
         if 2 * len(verdicts) <= len(candidates):
             self._majority_start_s = math.inf
             return
@@ -292,12 +300,16 @@ class WorkerChecks:
             self._skip_check(candidate, reason or "the inputs gave no rows")
 
     def _accept_route(self, candidate: _Candidate, route: Route) -> None:
-        worker_id = candidate.spec.worker_id
-        indexes = [i for i in self._list_user_indexes(candidate.spec) if route[i] != worker_id]
-        if any(self._limits.has_share(worker_id, index) for index in indexes):
-            candidate.verdict, candidate.next_trial_s = None, -math.inf  # It has a new share.
-        else:
-            self._finish_check(candidate, Admission(unchecked_indexes=frozenset(indexes)))
+        """Admit each candidate on `route` for which it has all stages with a share."""
+        candidate.verdict, candidate.next_trial_s = None, -math.inf  # It may have a new share.
+        for member in filter(None, map(self._candidates.get, dict.fromkeys(route.values()))):
+            worker_id = member.spec.worker_id
+            indexes = [i for i in self._list_user_indexes(member.spec) if route[i] != worker_id]
+            limits = self._limits
+            if not any(
+                limits.has_share(worker_id, i) or limits.awaits_share(worker_id, i) for i in indexes
+            ):
+                self._finish_check(member, Admission(unchecked_indexes=frozenset(indexes)))
 
     def _record_difference(self, candidate: _Candidate, verdict: Verdict) -> None:
         worker_id, time_s = candidate.spec.worker_id, self._context.time_s
@@ -310,7 +322,7 @@ class WorkerChecks:
             helpers = f", together with {', '.join(sorted(other_ids))}" if other_ids else ""
             text = f"the worker gets no inputs{helpers}: {_describe_verdict(verdict)}"
             self._job.history.record_event("replay", text, worker_id=worker_id)
-        candidate.verdict = verdict
+        candidate.verdict, candidate.verdict_unserved_count = verdict, candidate.unserved_count
         candidate.next_trial_s = time_s + _DIFFERENCE_DELAY_S * 2**candidate.difference_count
         candidate.difference_count += 1
         for index in self._list_user_indexes(candidate.spec):
