@@ -141,6 +141,9 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
         print_text(f"Inputs in the table but not in this manifest: {report.unlisted_count:,}")
     if report.outdated_count:
         print_text(f"Inputs with the outcome of an earlier pipeline: {report.outdated_count:,}")
+    if len(report.revision_counts) > 1:
+        for revision, count in sorted(report.revision_counts.items()):
+            print_text(f"Outcomes of revision {revision} of the pipeline: {count:,}")
     if count := report.file_without_checksums_count:
         print_text(f"Files without checksums, whose values were only decoded: {count:,}")
     if source is None:

@@ -56,6 +56,8 @@ class VerificationReport(Struct, kw_only=True):
     unlisted_count: int = 0
     # Inputs whose outcome is that of an earlier pipeline, because no job has reprocessed them yet.
     outdated_count: int = 0
+    # The number of outcomes of each revision. A changed pipeline and each "keep" start one.
+    revision_counts: dict[int, int] = {}
     # Files of earlier releases and other programs, in which a corrupt value may still decode.
     file_without_checksums_count: int = 0
 
@@ -192,6 +194,9 @@ def _check_partition(
     )
     report.unlisted_count += int((has_outcome & ~is_listed).sum())
     report.outdated_count += int((has_outcome & ~np.isin(outcomes.revisions, revisions)).sum())
+    for revision, count in enumerate(np.bincount(outcomes.revisions[has_outcome]).tolist()):
+        if count:
+            report.revision_counts[revision] = report.revision_counts.get(revision, 0) + count
     for description, is_violated in {
         "inputs with missing or repeated rows": has_wrong_rows,
         "inputs with rows but no commit": (row_counts > 0) & ~is_committed,
