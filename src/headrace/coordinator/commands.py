@@ -11,6 +11,7 @@ from headrace.protocol.messages.control import (
     CoordinatorMessage,
 )
 from headrace.protocol.messages.job import JobPosition, JobSpec, WorkerSpec
+from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry, OutputFiles, TypeCheck
 from headrace.protocol.messages.requests import Reply
 from headrace.protocol.messages.rewrite import RewriteOutcome
@@ -121,6 +122,8 @@ class Commit(Struct):
     upcoming_positions: BitMap | None = None
     # After the outcomes: decide between the types of these inputs and those of the table.
     type_check: TypeCheck | None = None
+    # The files and libraries from which `bundles` were computed.
+    observations: list[Observation] = []
 
 
 class FinishRewrite(Struct):
@@ -143,7 +146,7 @@ class CompareOutputs(Struct):
 
 
 class ApplyVerdict(Struct):
-    """Apply the job's `on_change` to the differences that its replay has found."""
+    """Apply the job's `on_change` to the differences that its replay or its files have shown."""
 
     job_id: str
     differences: tuple[str, ...]

@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from headrace.protocol.messages.control import WorkerMessage
 from headrace.protocol.messages.job import JobPosition
+from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.protocol.messages.requests import Request
 from headrace.protocol.messages.rewrite import ReplacementGroup, RewriteTask
@@ -51,6 +52,8 @@ class RunSnapshot(Struct, kw_only=True):
     elapsed_s: float = 0.0
     # What opening the table changed in it, such as a migration, for the job's history.
     notices: list[str] = field(default_factory=list)
+    # The files and libraries that the table has recorded.
+    observations: list[Observation] = field(default_factory=list)
 
 
 class TimedEvent(Struct):

@@ -8,6 +8,7 @@ from typing import assert_never
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.coordinator.agreement import Agreement
 from headrace.coordinator.attribution.controls import ControlLeases
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
 from headrace.coordinator.attribution.hosts import StageHosts
@@ -28,7 +29,7 @@ from headrace.coordinator.observer import report_hang
 from headrace.coordinator.replay.job_replay import JobReplay
 from headrace.coordinator.replay.routes import RoutePlanner
 from headrace.coordinator.replay.samples import Sample
-from headrace.coordinator.replay.trial import TrialContext
+from headrace.coordinator.replay.trial import TrialContext, Verdict
 from headrace.coordinator.replay.worker_checks import WorkerChecks
 from headrace.coordinator.scheduling.concurrency import SHARE_EXPIRY_S, CallLimits
 from headrace.coordinator.scheduling.jobs import Job
@@ -76,6 +77,8 @@ class Run:
         self._recovery_deadline_s = time_s + MAX_RECOVERY_S
         self._progress = progress = JobProgress(spec, snapshot, time_s)
         self._membership = Membership(spec.stages)
+        self.agreement = Agreement(run_id, spec, snapshot.observations, self._membership, outbox)
+        self._is_invalidating = False
         groups = snapshot.replacement_groups
         self.leases = LeaseTable(progress.initial_positions, [group.positions for group in groups])
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
@@ -116,6 +119,7 @@ class Run:
             run_id,
             outbox,
             ReplacementBuffer(groups, self.leases, is_recovered=job.is_recovered),
+            self.agreement.list_observations,
         )
         self.rewrites = RewriteLeases(job.job_id, run_id, outbox, self._expects_larger_writer)
         # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly
@@ -180,7 +184,7 @@ class Run:
 
     @property
     def _may_commit(self) -> bool:
-        return self._is_audited and not self.replay.is_running
+        return self._is_audited and not (self.replay.is_running or self._is_invalidating)
 
     @property
     def _has_inputs_to_run(self) -> bool:
@@ -216,6 +220,7 @@ class Run:
             self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
         self._never_served_stages = list(filterfalse(spec.can_run, self._never_served_stages))
         self._membership.add_worker(spec)
+        self.agreement.add_worker(spec)
         self._hosts.record_return(spec.worker_id)
         self._outcomes.oversize.departed.remove_worker(spec.worker_id)
         if spec.can_run(self._spec.stages[-1]):
@@ -229,6 +234,10 @@ class Run:
             end_s = time_s + RECOVERY_EXTENSION_PER_WORKER_S * len(self._membership.workers)
             self._recovery_end_s = max(self._recovery_end_s, min(end_s, self._recovery_deadline_s))
         self._restart_if_unchecked(spec.worker_id, time_s)
+
+    def refuse_worker(self, spec: WorkerSpec, fault: str, time_s: float) -> None:
+        """Exclude a worker before it is added. Unlike other faults, this never fails the job."""
+        self._exclude_worker(spec, fault, time_s, is_temporary=False)
 
     def expect_worker(self, spec: WorkerSpec, departure_s: float) -> None:
         """Note that a worker has left or is excluded, so that oversized inputs wait for it."""
@@ -277,6 +286,9 @@ class Run:
                 self._handle_controls(worker_id, message, time_s)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
+            case control.ReportObservations():
+                self.agreement.handle_report(worker_id, message)
+                self._exclude_differing_workers(time_s)
             case control.ReportFault():
                 self._exclude_worker(spec, message.message, time_s, is_temporary=False)
                 self._newly_excluded.append(spec)
@@ -345,6 +357,7 @@ class Run:
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
         if self._has_inputs_to_run and self._result is None and time_s >= self._recovery_end_s:
+            self._advance_agreement(time_s)
             self._trials.time_s = time_s
             self._checks.advance()
             self._pairing.set_paused(self._checks.is_awaited)
@@ -488,6 +501,20 @@ class Run:
             if spec := self._membership.workers.get(faulty_id):
                 self._exclude_worker(spec, fault, time_s, is_temporary=True)
 
+    def _advance_agreement(self, time_s: float) -> None:
+        self.agreement.advance(time_s)
+        self._exclude_differing_workers(time_s)
+        if self.agreement.fault:
+            self.request_stop("failed", self.agreement.fault, time_s)
+        elif self.agreement.change and not self._is_invalidating:
+            self._is_invalidating = True
+            self.replay.reject_pipeline(Verdict("different", {}, (self.agreement.change,)))
+
+    def _exclude_differing_workers(self, time_s: float) -> None:
+        for spec, fault in self.agreement.take_worker_faults():
+            self._exclude_worker(spec, fault, time_s, is_temporary=False)
+            self._newly_excluded.append(spec)
+
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
         bundle = report.bundle
         self.replay.record_bundle(bundle, time_s)
@@ -534,6 +561,7 @@ class Run:
 
     def _evict_worker(self, worker_id: str, time_s: float) -> None:
         self._exiting_ids.discard(worker_id)
+        self.agreement.remove_worker(worker_id)
         self._retire_worker(worker_id, time_s)
         self._pairing.draining_ids.discard(worker_id)
         self._progress.statistics.remove_worker(worker_id)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from headrace.coordinator.agreement import describe_release_fault
 from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.coordinator.commands import CloseConnection, Outbox
 from headrace.coordinator.observer import RunObserver
@@ -16,6 +17,7 @@ from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages import control
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.protocol.messages.status import WorkerLifecycle, WorkerStatus
+from headrace.protocol.release import get_release
 
 # A worker that moves to another job finishes its running inputs for this long.
 MOVE_GRACE_S = 4.0
@@ -57,6 +59,8 @@ class Worker:
     is_moving: bool = False
     idle_bytes: int = 0
     peak_bytes: int = 0
+    # Why it can serve no job at all.
+    fault: str | None = None
 
     @property
     def run(self) -> Run | None:
@@ -83,6 +87,7 @@ class Worker:
             peak_bytes=max(self.peak_bytes, self.idle_bytes),
             job_id=self.open_job.job.job_id if self.open_job else None,
             is_draining=self.is_draining,
+            fault=self.fault or status.fault,
         )
 
 
@@ -90,6 +95,7 @@ class WorkerRegistry:
     """A worker serves at most one of `open_jobs`, which the caller maintains."""
 
     def __init__(self, open_jobs: Mapping[str, OpenJob], outbox: Outbox) -> None:
+        self._release = get_release()
         self.workers: dict[int, Worker] = {}
         self._open_jobs = open_jobs
         self._outbox = outbox
@@ -110,6 +116,7 @@ class WorkerRegistry:
             previous = self.remove_worker(previous_id, time_s)
             self._outbox.add_command(CloseConnection(previous_id))
         worker = self.workers[connection_id] = Worker(connection_id, registration.spec, time_s)
+        worker.fault = describe_release_fault(registration.spec.release, self._release)
         self._outbox.connection_ids[worker_id] = connection_id
         if previous:
             worker.peak_bytes = previous.peak_bytes
@@ -275,6 +282,8 @@ class WorkerRegistry:
             self._join_run(worker, open_job, None, time_s, has_code=False)
             return
         open_job.add_worker(worker)
+        if worker.fault:
+            return
         job_id, spec = open_job.job.job_id, open_job.job.spec
         assert spec is not None
         provisional_run = control.StartRun(
@@ -296,6 +305,8 @@ class WorkerRegistry:
         open_job.add_worker(worker)
         if worker.spec.worker_id not in open_job.job.exclusions:
             open_job.job.history.add_worker(worker.spec)
+            if worker.fault:
+                open_job.run.refuse_worker(worker.spec, worker.fault, time_s)
         open_job.observer.record_arrival(worker.spec.worker_id, time_s)
         open_job.run.add_worker(worker.spec, registration, time_s, has_module_archive=has_code)
         messages, worker.deferred_messages = worker.deferred_messages, []

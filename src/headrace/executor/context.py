@@ -21,6 +21,7 @@ from headrace.executor.classification import (
     is_job_fault,
 )
 from headrace.executor.isolation import split_record
+from headrace.executor.observation import ImportObserver
 from headrace.executor.retries import RetryBudget
 from headrace.executor.tracebacks import format_message, format_traceback
 from headrace.libc import release_free_memory
@@ -100,6 +101,7 @@ class ExecutorContext:
             len(config.stages), set_failed_attempt=self.status.set_failed_attempt
         )
         self.network = NetworkObserver(self.status)
+        self.imports: ImportObserver | None = None
         self.row_tracker = RowTracker(self.status)
         self.mounts = MountMonitor(Path(config.scratch_directory).parent)
 
@@ -113,7 +115,8 @@ class ExecutorContext:
 
     def flush_messages(self) -> None:
         if self._outbox:
-            self.channel.send(*self._outbox)
+            reports = self.imports.take_reports() if self.imports else []
+            self.channel.send(*reports, *self._outbox)
             self._outbox.clear()
             self._flush_s = time.monotonic()
 

@@ -24,6 +24,7 @@ from headrace.pipeline.stage import (
     build_stage,
     validate_column_names,
     validate_count,
+    validate_file_patterns,
     validate_optional_count,
     validate_variable_names,
 )
@@ -56,6 +57,7 @@ class Pipeline:
     max_error_rate: float | None = None
     on_change: OnChange = "error"
     volatile_columns: tuple[str, ...] = ()
+    volatile_files: tuple[str, ...] = ()
     volatile_values: tuple[str, ...] = ()
     declared_schema: str | None = None
     # The classes of the objects in the rows of `from_items`.
@@ -259,6 +261,7 @@ class Pipeline:
         on_change: OnChange = "error",
         max_error_rate: float | None = None,
         volatile_columns: Iterable[str] = (),
+        volatile_files: Iterable[str | os.PathLike[str]] = (),
         volatile_values: Iterable[str] = (),
         schema: "pa.Schema | None" = None,
     ) -> Self:
@@ -274,6 +277,8 @@ class Pipeline:
                 By default there is no limit, but a stage that fails for every input stops the job
                 without entries; 1 records them all the same.
             volatile_columns: Columns that may differ between runs of one pipeline, such as a date.
+            volatile_files: The absolute paths, directories and globs of local files that stages
+                read, and that may differ between jobs and workers, such as this week's labels.
             volatile_values: The names of variables, arguments and attributes that may differ
                 between jobs, such as a run's id or a cache. The fingerprint omits them.
             schema: The names and types of the columns, for this job and all later ones. An input
@@ -294,6 +299,7 @@ class Pipeline:
             version=str(version),
             declared_schema=None if schema is None else _encode_schema(schema),
             volatile_columns=validate_column_names("volatile_columns", volatile_columns),
+            volatile_files=validate_file_patterns(volatile_files),
             volatile_values=validate_variable_names(volatile_values),
             on_change=_validate_on_change(on_change),
             max_error_rate=None if max_error_rate is None else float(max_error_rate),
@@ -459,6 +465,8 @@ class Pipeline:
                 is_ordered=stage.is_stateful and is_expanded,
                 is_retried=is_expanded and kind in _RETRIED_KINDS and not stage.is_stateful,
                 is_grouped=stage.is_grouped,
+                is_built_in=stage.is_built_in or stage.factory is None,
+                volatile_files=self.volatile_files,
                 is_async=stage.is_async,
                 reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
                 is_splittable=not is_expanded and not has_ordered_stage and _can_split(stage),

@@ -3,6 +3,7 @@
 import functools
 import inspect
 import math
+import os
 import re
 import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -182,6 +183,18 @@ def validate_variable_names(names: object) -> tuple[str, ...]:
             return paths
     raise ConfigurationError(
         f"volatile_values must be a list of names, such as ['RUN_ID', 'args.limit'], not {names!r}"
+    )
+
+
+def validate_file_patterns(patterns: object) -> tuple[str, ...]:
+    """Return `volatile_files` as normalized texts, or raise `ConfigurationError`."""
+    if isinstance(patterns, Iterable) and not isinstance(patterns, str):
+        paths = [os.fspath(item) if isinstance(item, os.PathLike) else item for item in patterns]
+        if all(isinstance(path, str) and os.path.isabs(path) for path in paths):
+            return tuple(map(os.path.normpath, paths))
+    raise ConfigurationError(
+        "volatile_files must be a list of absolute paths or globs, such as "
+        f"['/data/labels.json', '/**/cache/*.db'], not {patterns!r}"
     )
 
 

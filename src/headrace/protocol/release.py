@@ -1,5 +1,6 @@
 """The identity of Python source code, for packages whose version number does not give one."""
 
+import functools
 import hashlib
 from pathlib import Path
 
@@ -13,6 +14,7 @@ def compute_source_digest(root: Path) -> str:
     return digest.hexdigest()[:12]
 
 
-def compute_release() -> str:
-    """Return the digest of the Headrace source that is installed now."""
+@functools.cache
+def get_release() -> str:
+    """Return the digest of the Headrace source. Servers call it first when they start."""
     return compute_source_digest(Path(__file__).parents[1])

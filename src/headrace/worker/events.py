@@ -127,6 +127,13 @@ class LeaseOverdue:
 
 
 @dataclass(slots=True)
+class ConstructionRequested:
+    """The other workers need to know which files the constructor of a stage reads on this one."""
+
+    stage_index: int
+
+
+@dataclass(slots=True)
 class DrainRequested:
     pass
 
@@ -145,6 +152,7 @@ Event = (
     | CoordinatorLost
     | CoordinatorReconnected
     | LeaseOverdue
+    | ConstructionRequested
     | DrainRequested
     | RunUpdate
 )

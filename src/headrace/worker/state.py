@@ -20,7 +20,7 @@ from headrace.worker.exchange.links import LinkTable
 from headrace.worker.exchange.pauses import PauseTable
 from headrace.worker.exchange.transfers import Receiver, Sender
 from headrace.worker.execution.bundles import BundleTracker
-from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.grants import GrantQueue
 from headrace.worker.execution.lease_buffer import LeaseBuffer
 from headrace.worker.execution.pool_set import PoolSet
@@ -107,6 +107,23 @@ class WorkerState:
             raise ProtocolError(f"unexpected payload of {size_bytes} bytes")
         return self._receiver.get_credit(link, transfer.credit_id, size_bytes).offset
 
+    def list_running_attempts(self, executor_id: int, attempt_id: int) -> list[tuple[str, Attempt]]:
+        """Return the input id and attempt of each call that an executor may be making.
+
+        `attempt_id` is that of its status cell, which identifies a call of a blocking stage.
+        """
+        if (executor := self._supervision.executors.get(executor_id)) is None:
+            return []
+        attempts = self._flow.attempts
+        is_identified = (
+            attempt_id in attempts and not self._supervision.get_pool(executor).is_concurrent
+        )
+        if is_identified and (record := attempts[attempt_id].record):
+            return [(record.input_id, attempts[attempt_id])]
+        input_ids = {segment.attempt_id: segment.input_id for segment in executor.list_segments()}
+        keys = [attempt_id] if is_identified and attempt_id in input_ids else input_ids
+        return [(input_ids[key], attempts[key]) for key in keys if key in attempts]
+
     def check_invariants(self) -> None:
         """Assert that each arena block has exactly the references that the state accounts for."""
         self.ledger.check_invariants()
@@ -150,6 +167,8 @@ class WorkerState:
                 self._context.call_shares.record_overdue_lease(event.overdue_s, self._context.now_s)
             case events.CoordinatorReconnected():
                 self._register_again()
+            case events.ConstructionRequested():
+                self._supervision.start_first_executor(event.stage_index)
             case events.DrainRequested():
                 self._is_ending = True
                 self._drain.start_draining()

@@ -1,12 +1,14 @@
 """Group commit: one commit is in flight, and everything accepted meanwhile forms the next."""
 
 import math
+from collections.abc import Callable
 
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import Commit, Outbox
 from headrace.coordinator.commit.replacements import ReplacementBuffer
 from headrace.protocol.messages.control import ResolveBundle
+from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry, TypeCheck
 
 # Commits are spaced by this share of the elapsed time, so that a long job's log stays short.
@@ -18,8 +20,14 @@ class CommitQueue:
     """Accepted outcomes that are not durable yet. The caller guarantees that they are disjoint."""
 
     def __init__(
-        self, job_id: str, run_id: str, outbox: Outbox, replacements: ReplacementBuffer
+        self,
+        job_id: str,
+        run_id: str,
+        outbox: Outbox,
+        replacements: ReplacementBuffer,
+        list_observations: Callable[[], list[Observation]] = list,
     ) -> None:
+        self._list_observations = list_observations
         self._replacements = replacements
         self._run_id = run_id
         self._outbox = outbox
@@ -98,6 +106,7 @@ class CommitQueue:
             commit.upcoming_positions = self._replacements.take_upcoming_positions()
         if commit.bundles or commit.errors or commit.type_check or commit.upcoming_positions:
             commit.is_final = is_final and not self._replacements.held_positions
+            commit.observations = self._list_observations()
             self._outbox.add_command(commit)
             self._in_flight, self._queued = commit, Commit(commit.job_id, [], [])
 

@@ -117,6 +117,7 @@ class RunStorage:
             input_count=self.manifest.input_count,
             epoch=committer.epoch,
             notices=list(committer.notices),
+            observations=committer.recorded_files,
             schema=committer.schema,
             outputs=progress.outputs - progress.stale,
             errors=errors,
@@ -182,7 +183,13 @@ class RunStorage:
         if commit.bundles or is_final:
             self._check_declaration()
         if positions or not commit.type_check:
-            self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
+            self.committer.commit(
+                commit.bundles,
+                errors,
+                versions,
+                is_final=is_final,
+                observations=commit.observations,
+            )
         if commit.type_check:
             self.committer.resolve_type_conflicts(self._iterate_processed_inputs, commit.type_check)
         self.replay_inputs.record_commit(commit.bundles, is_final=commit.is_final)

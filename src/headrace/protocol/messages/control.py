@@ -382,6 +382,7 @@ WorkerMessage = (
     | ReportBundle
     | ReportControls
     | ReportRewrite
+    | ReportObservations
     | ReportFault
     | AnnounceDrain
     | RequestExit
@@ -403,4 +404,4 @@ RunUpdate = (
     | CloseLinks
     | ResolveBundle
 )
-CoordinatorMessage = RunUpdate | StopRun
+CoordinatorMessage = RunUpdate | StopRun | UpdateObservations

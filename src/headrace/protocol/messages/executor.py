@@ -38,6 +38,9 @@ class Configure(_Message):
     schema: str | None
     # Run at a low CPU priority.
     is_background: bool
+    # What the executor reports for the agreement of the workers. A gate sees the opens itself.
+    reports_imports: bool = False
+    reports_opens: bool = False
 
 
 class RunTask(_Message):
@@ -120,6 +123,23 @@ class Ready(_Message):
     """The stages are constructed."""
 
     heap_bytes: int
+
+
+class ModulesImported(_Message):
+    """The top-level modules of libraries that the executor's later messages depend on."""
+
+    names: list[str]
+
+
+class FileOpened(_Message):
+    """An executor without the gate has opened a file. The last fields are from its status cell."""
+
+    # Empty if `name` is absolute.
+    directory: bytes
+    name: bytes
+    flags: int
+    activity: int
+    attempt_id: int
 
 
 class RequestBlock(_Message):
@@ -256,3 +276,5 @@ ExecutorMessage = (
     | BundleReplaced
     | RewriteDone
 )
+# These end in the supervisor's I/O layer, which delays later messages for them.
+ObservationMessage = ModulesImported | FileOpened

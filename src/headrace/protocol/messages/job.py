@@ -3,9 +3,10 @@
 import zlib
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from headrace.protocol.messages.source import PinnedFile, SourceSpec
+from headrace.protocol.release import get_release
 
 StageKind = Literal["fetch", "map", "flat_map", "filter", "map_batches", "write"]
 OnChange = Literal["error", "reprocess", "keep"]
@@ -52,6 +53,12 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     torch_state: bytes = b""
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
     needs_own_executor: bool = False
+    # It runs no code of the user, so the files that it reads are not observed.
+    is_built_in: bool = False
+    # The absolute paths in its code and values, whose files are observed wherever they are.
+    named_paths: tuple[str, ...] = ()
+    # The patterns of `write_delta(volatile_files=)`.
+    volatile_files: tuple[str, ...] = ()
     # For `store_files` into a directory: its path, and the client's `identify_root_file_system`.
     output_directory: str = ""
     client_file_system: str = ""
@@ -141,6 +148,8 @@ class WorkerSpec(Struct, frozen=True, kw_only=True):
     cpu_count: int
     resources: dict[str, int] = {}
     stage_names: list[str] | None = None
+    # The digest of its Headrace source.
+    release: str = field(default_factory=get_release)
 
     def can_run(self, stage: StageSpec) -> bool:
         """Return whether `--stages` allows `stage` and the resources suffice for one executor."""

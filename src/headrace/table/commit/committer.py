@@ -15,6 +15,7 @@ from pyroaring import BitMap
 
 from headrace.errors import FencedError, TableError
 from headrace.protocol.messages.job import OnChange
+from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import (
     Bundle,
     ErrorEntry,
@@ -26,7 +27,12 @@ from headrace.protocol.messages.rewrite import ReplacementGroup, RewriteResult, 
 from headrace.table.commit.deletion import commit_deletion, repeat_deletions
 from headrace.table.commit.job_marker import build_marker_path
 from headrace.table.commit.ownership import Draft, OwnedTable
-from headrace.table.commit.pipelines import PipelineFingerprint, select_revision, update_fingerprint
+from headrace.table.commit.pipelines import (
+    PipelineFingerprint,
+    record_files,
+    select_revision,
+    update_fingerprint,
+)
 from headrace.table.commit.preparation import PreparedTable
 from headrace.table.commit.record_chain import RecordChain
 from headrace.table.commit.records import (
@@ -165,6 +171,14 @@ class TableCommitter:
         if not (stored_schema and schema and self._summary.file_digest):
             return False
         return schema != stored_schema and bool(list_conflicts(stored_schema, schema))
+
+    @property
+    def recorded_files(self) -> list[Observation]:
+        """What the stages have read for the outputs of the current revision."""
+        summary = self._summary
+        if not summary.table_totals.committed_count:
+            return []
+        return update_fingerprint(summary.pipelines[summary.revision], self._pipeline).files
 
     @property
     def has_rows(self) -> bool:
@@ -315,6 +329,7 @@ class TableCommitter:
         versions: Mapping[int, int] | None = None,
         *,
         is_final: bool = False,
+        observations: list[Observation] | None = None,
     ) -> None:
         """Commit `bundles` and `errors`, in place of stale outcomes and error entries.
 
@@ -324,6 +339,7 @@ class TableCommitter:
         Args:
             versions: The input version at each of their positions.
             is_final: Also end the generation, check the table and delete its orphan files.
+            observations: What the stages have read for `bundles`.
 
         Raises:
             FencedError: A newer job owns the table. It sees each outcome entirely or not at all.
@@ -332,7 +348,7 @@ class TableCommitter:
         """
         self._check_outcomes(bundles, errors)
         if bundles:
-            self._adopt_pipeline()
+            self._adopt_pipeline(observations or [])
         schemas = list(dict.fromkeys(bundle.schema for bundle in bundles if bundle.schema))
         build_draft = partial(self._build_draft, schemas, versions or {})
         if self._merge_schemas(schemas)[1]:
@@ -397,7 +413,9 @@ class TableCommitter:
 
     def _has_current_fingerprint(self) -> bool:
         pipelines, revision = self._summary.pipelines, self._summary.revision
-        return bool(pipelines) and replace(pipelines[revision], kept_revisions=[]) == self._pipeline
+        return bool(pipelines) and pipelines[revision] == update_fingerprint(
+            pipelines[revision], self._pipeline
+        )
 
     def _stage_revision(self, on_change: OnChange) -> None:
         summary, table = self._summary, self._table
@@ -418,13 +436,14 @@ class TableCommitter:
             is_progress_outdated=True,
         )
 
-    def _adopt_pipeline(self) -> None:
+    def _adopt_pipeline(self, observations: list[Observation]) -> None:
         """Replace the digests of an earlier release, now that replay has accepted this job."""
         if self._is_keep_deferred:
             self._is_keep_deferred = False
             self._stage_revision("keep")
         pipelines, revision = list(self._summary.pipelines), self._summary.revision
-        pipelines[revision] = update_fingerprint(pipelines[revision], self._pipeline)
+        pipeline = update_fingerprint(pipelines[revision], self._pipeline)
+        pipelines[revision] = record_files(pipeline, observations)
         if pipelines != self._summary.pipelines:
             self._table.chain.update_summary(pipelines=pipelines)
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from headrace.errors import TableError
 from headrace.protocol.fingerprint_parts import ORDER_PREFIX, get_variable_name, list_changed_parts
 from headrace.protocol.messages.job import JobSpec, OnChange
+from headrace.protocol.messages.observation import Observation
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
 _ORDER_REMEDY = (
@@ -25,6 +26,8 @@ class PipelineFingerprint(Struct, frozen=True):
     digests: list[dict[str, str]] | None = None
     # Earlier revisions whose outcomes `on_change="keep"` has made current for this pipeline.
     kept_revisions: list[int] = []
+    # The files and libraries that the stages have read. Format version 3 stored none.
+    files: list[Observation] = []
 
     @classmethod
     def from_job(cls, spec: JobSpec) -> Self:
@@ -58,6 +61,15 @@ def build_refusal(differences: list[str]) -> TableError:
         "change does not affect it or if an UPDATE has changed the stored values, or use another "
         "table URI. List columns that may differ between runs in write_delta(volatile_columns=...)."
         f"{_describe_remedies(differences)}"
+    )
+
+
+def build_file_refusal(difference: str, path: str) -> TableError:
+    return TableError(
+        f"the table holds the output of another pipeline: {difference}. If the file is data that "
+        f"changes between jobs, pass write_delta(volatile_files={[path]}). Otherwise pass "
+        'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
+        "change does not affect it, or use another table URI."
     )
 
 
@@ -116,5 +128,33 @@ def select_revision(
 
 
 def update_fingerprint(old: PipelineFingerprint, new: PipelineFingerprint) -> PipelineFingerprint:
-    """Return `new` with the `kept_revisions` of `old`."""
-    return replace(new, kept_revisions=old.kept_revisions)
+    """Return `new` with the `kept_revisions` and the `files` of `old`."""
+    return replace(new, kept_revisions=old.kept_revisions, files=_move_files(old, new.stages))
+
+
+def record_files(
+    pipeline: PipelineFingerprint, observations: list[Observation]
+) -> PipelineFingerprint:
+    """Return `pipeline` with `observations` in place of those with the same keys."""
+    files = {item.key: item for item in pipeline.files}
+    for item in observations:
+        # The path of a call's file may name an input, and must not outlive that input's deletion.
+        files[item.key] = replace(item, name="") if item.kind == "file" else item
+    return replace(pipeline, files=[files[key] for key in sorted(files)])
+
+
+def _move_files(old: PipelineFingerprint, stages: list[str]) -> list[Observation]:
+    """Return the files of `old` with the indexes of `stages`, which may have other names."""
+    removed_names = [name for name in old.stages if name not in stages]
+    added_names = [name for name in stages if name not in old.stages]
+    files = {}
+    for item in old.files:
+        if (name := old.stages[item.stage_index]) in stages:
+            names = [name]
+        elif len(removed_names) == len(added_names):
+            names = [added_names[removed_names.index(name)]]
+        else:  # Any new stage may be its successor, so none may read other files than it did.
+            names = added_names if item.kind != "construction" or item.files else []
+        for moved in (replace(item, stage_index=stages.index(name)) for name in names):
+            files[moved.key] = moved
+    return [files[key] for key in sorted(files)]

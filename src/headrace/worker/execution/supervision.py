@@ -105,11 +105,14 @@ class Supervision:
         if pool.is_concurrent or len(self._context.commands) > command_count:
             self._grant_blocks(pool)
         while pool.needs_executor() and self._may_start_executor(pool):
-            executor = pool.add_executor()
-            self.executors[executor.executor_id] = executor
-            if pool.is_writer:
-                self._grants.library_reserve.add_library(executor, _WRITER_LIBRARY_BYTES)
-            self._grants.submit_request("start", pool, executor, START_HEAP_BYTES)
+            self._start_executor(pool)
+
+    def start_first_executor(self, stage_index: int) -> None:
+        """Start an executor with the stage although it has no rows, unless there is one."""
+        pools = [p for p in self._pools.values() if p.stage_index <= stage_index < p.output_index]
+        is_blocked = any(pool.executors or pool.is_throttled for pool in pools)
+        if pools and not is_blocked and self._may_start_executor(pools[0]):
+            self._start_executor(pools[0])
 
     def stop_surplus_executors(self) -> None:
         # Those that have invested the least go first.
@@ -293,6 +296,13 @@ class Supervision:
         for executor in waiting:
             if pool.may_grant_block(executor):
                 self._grants.request_block(pool, executor, executor.requested_block_bytes or 0)
+
+    def _start_executor(self, pool: Pool) -> None:
+        executor = pool.add_executor()
+        self.executors[executor.executor_id] = executor
+        if pool.is_writer:
+            self._grants.library_reserve.add_library(executor, _WRITER_LIBRARY_BYTES)
+        self._grants.submit_request("start", pool, executor, START_HEAP_BYTES)
 
     def _may_start_executor(self, pool: Pool) -> bool:
         # A slot is free only when the process that had it is gone.

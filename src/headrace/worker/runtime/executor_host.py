@@ -5,15 +5,18 @@ import logging
 import os
 import time
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
 from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
 from headrace.executor.threads import THREAD_COUNT_VARIABLES
+from headrace.memory.gate import Notification
 from headrace.memory.tree import AllocationRequest
 from headrace.protocol.messages.executor import (
     Configure,
     ExecutorMessage,
+    ObservationMessage,
     Ready,
     RunTask,
     SupervisorMessage,
@@ -28,6 +31,8 @@ from headrace.worker.events import (
     ExecutorMessageReceived,
     ExecutorSample,
 )
+from headrace.worker.observation.executor_observer import ExecutorObserver, RunningInput
+from headrace.worker.runtime.observation_host import ObservationHost
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +60,12 @@ class ExecutorHost:
         config: Configure,
         status: StatusCell,
         post_event: Callable[[Event], None],
+        observer: ExecutorObserver,
+        list_inputs: Callable[[int], list[RunningInput]],
     ) -> None:
+        self._observer = observer
+        self._list_inputs = list_inputs
+        self._observation: ObservationHost | None = None
         self._executor_id = executor_id
         self._post_event = post_event
         self._connection: Connection | None = None
@@ -71,16 +81,22 @@ class ExecutorHost:
         self.status.clear()
         self.status.set_supervisor_time(time.monotonic())
         try:
-            process = await fork_server.start_process(environment)
+            observes_files = self._observer.observes_files
+            process = await fork_server.start_process(environment, observes_files=observes_files)
         except (LaunchError, OSError) as error:
             logger.warning("cannot start an executor: %s", error)
             return 1
         loop = asyncio.get_running_loop()
         self.process = process
-        self._connection = await adopt_socket(process.channel, ExecutorMessage, self)
+        self._observation = observation = ObservationHost(
+            self._observer, self.status, self._list_inputs, self._deliver_message
+        )
+        self._connection = await adopt_socket(
+            process.channel, ExecutorMessage | ObservationMessage, self
+        )
         try:
             if process.gate_fd is not None:
-                loop.add_reader(process.gate_fd, self._handle_gate_event, process)
+                loop.add_reader(process.gate_fd, self._handle_gate_event, process, observation)
             self._connection.send(self._config)
             if self._is_killed:
                 process.kill()
@@ -90,7 +106,9 @@ class ExecutorHost:
             if process.gate_fd is not None:
                 loop.remove_reader(process.gate_fd)
             self._connection.close()
-            self._connection = None  # The reference cycle would last until a full collection.
+            observation.close()
+            # The reference cycles would last until a full collection.
+            self._connection = self._observation = None
             process.close()
 
     def send_message(self, message: SupervisorMessage) -> None:
@@ -124,6 +142,7 @@ class ExecutorHost:
             sparse_bytes=process.estimate_sparse(),
             is_overrunning=process.is_overrunning,
             external_bytes=process.get_external_bytes(),
+            awaits_agreement=self._observer.is_waiting,
         )
 
     def sample_growth(self, process: ExecutorProcess) -> None:
@@ -132,7 +151,13 @@ class ExecutorHost:
             self._post_request(process, request)
             process.suspend()
 
-    def handle_message(self, connection: Connection, message: ExecutorMessage) -> None:
+    def handle_message(
+        self, connection: Connection, message: ExecutorMessage | ObservationMessage
+    ) -> None:
+        if self._observation is not None:
+            self._observation.handle_message(message)
+
+    def _deliver_message(self, message: ExecutorMessage) -> None:
         if type(message) is Ready and self.process is not None:
             self.process.measure_heap()
             self._ready_mapped_bytes = self.process.get_mapped_bytes()
@@ -144,8 +169,14 @@ class ExecutorHost:
         # Normally the process is exiting, and its exit code is already set.
         self.kill_process()
 
-    def _handle_gate_event(self, process: ExecutorProcess) -> None:
-        if request := process.receive_request():
+    def _handle_gate_event(self, process: ExecutorProcess, observation: ObservationHost) -> None:
+        if notification := process.receive_notification():
+            inspect_call = partial(self._inspect_call, process, notification)
+            if not observation.suspend_open(notification, process.pid, inspect_call):
+                inspect_call()
+
+    def _inspect_call(self, process: ExecutorProcess, notification: Notification) -> None:
+        if request := process.inspect_notification(notification):
             self._post_request(process, request)
 
     def _post_request(self, process: ExecutorProcess, request: AllocationRequest) -> None:

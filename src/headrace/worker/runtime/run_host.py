@@ -7,17 +7,20 @@ import shutil
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, assert_never
 
 from headrace.executor.launcher import ExecutorProcess, ForkServer
 from headrace.memory.shared import SharedMemory
-from headrace.protocol.messages.control import StartRun, WorkerMessage
+from headrace.protocol.messages.control import CONTROL_ROLES, Register, StartRun, WorkerMessage
 from headrace.protocol.messages.executor import Configure
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.status_cell import StatusCell
 from headrace.protocol.transport.security import Security
 from headrace.worker import commands, events
+from headrace.worker.observation.executor_observer import ExecutorObserver, RunningInput
+from headrace.worker.observation.run_observer import RunObserver
 from headrace.worker.runtime.executor_host import ExecutorHost, build_environment
 from headrace.worker.runtime.link_host import LinkHost
 from headrace.worker.state import WorkerState
@@ -49,7 +52,9 @@ class WorkerResources:
 
 
 class RunHost:
-    def __init__(self, resources: WorkerResources, run: StartRun, directory: Path) -> None:
+    def __init__(
+        self, resources: WorkerResources, run: StartRun, directory: Path, exempt_paths: list[str]
+    ) -> None:
         self.run = run
         self.directory = directory
         self.state = WorkerState(
@@ -62,6 +67,14 @@ class RunHost:
         self._pending_events: list[events.Event] = []
         self._executor_tasks: set[asyncio.Task[None]] = set()
         self._cancellable_tasks: set[asyncio.Task[None]] = set()
+        self._exempt_paths = exempt_paths
+        start_task = partial(self._spawn_task, tasks=self._cancellable_tasks)
+        self.observer = RunObserver(
+            run,
+            resources.send_to_coordinator,
+            lambda index: self.post_event(events.ConstructionRequested(index)),
+            start_task,
+        )
         self._is_stopped = False
         self._is_heap_poll_scheduled = self._is_sampling_scheduled = False
         self._post_tick()
@@ -76,7 +89,8 @@ class RunHost:
 
     def confirm_run(self, run: StartRun) -> None:
         """Turn the provisional run into `run`."""
-        self.run = run
+        self.run = self.observer.run = run
+        self.observer.repeat_reports()
         for executor in self._executors.values():
             executor.configure_writer(run.epoch, run.schema)
         self.post_event(run)
@@ -90,6 +104,7 @@ class RunHost:
         for executor in self._executors.values():
             executor.kill_process()
         await asyncio.gather(*self._executor_tasks)
+        self.observer.files.close()
         self._resources.memory.release_arena()
 
     def _process_events(self) -> None:
@@ -127,6 +142,8 @@ class RunHost:
                 self._resources.memory.release_pages(command.offset, command.size_bytes)
             case commands.SendToCoordinator():
                 self._resources.send_to_coordinator(command.message)
+                if isinstance(command.message, Register):
+                    self.observer.repeat_reports()
             case commands.StartExecutor():
                 self._start_executor(command)
             case commands.KillExecutor():
@@ -142,6 +159,8 @@ class RunHost:
         resources, executor_id = self._resources, command.executor_id
         status_offset = resources.memory.free_status_offsets.pop()
         status = StatusCell(resources.memory.view, status_offset)
+        first_index = [stage.name for stage in self.run.stages].index(command.stages[0].name)
+        observer = ExecutorObserver(self.observer, command.stages, first_index, self._exempt_paths)
         config = Configure(
             stages=command.stages,
             status_offset=status_offset,
@@ -154,19 +173,33 @@ class RunHost:
             epoch=self.run.epoch,
             schema=self.run.schema,
             is_background=command.is_background,
+            reports_imports=command.stages[0].kind not in ("fetch", "write"),
+            reports_opens=observer.observes_files and not resources.fork_server.is_gated,
         )
-        executor = ExecutorHost(executor_id, config, status, self.post_event)
+        list_inputs = partial(self._list_inputs, executor_id)
+        executor = ExecutorHost(executor_id, config, status, self.post_event, observer, list_inputs)
         self._executors[executor_id] = executor
 
         async def run_executor() -> None:
             environment = build_environment(command)
             exit_code = await executor.run_process(resources.fork_server, environment)
+            observer.close()
             self.post_event(events.ExecutorExited(executor_id, exit_code, status.read_status()))
             del self._executors[executor_id]
             resources.memory.free_status_offsets.append(status_offset)
             await asyncio.to_thread(shutil.rmtree, config.scratch_directory, ignore_errors=True)
 
         self._spawn_task(run_executor(), self._executor_tasks)
+
+    def _list_inputs(self, executor_id: int, attempt_id: int) -> list[RunningInput]:
+        return [
+            RunningInput(
+                input_id,
+                attempt.record.uri if attempt.record else "",
+                attempt.role in CONTROL_ROLES,
+            )
+            for input_id, attempt in self.state.list_running_attempts(executor_id, attempt_id)
+        ]
 
     async def _tick_forever(self) -> None:
         while True:

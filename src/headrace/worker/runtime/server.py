@@ -26,6 +26,7 @@ from headrace.protocol.messages import control
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.messages.peer import PeerMessage
 from headrace.protocol.messages.requests import LeaseNotice, Term
+from headrace.protocol.release import get_release
 from headrace.protocol.transport.address import format_address, parse_address, split_addresses
 from headrace.protocol.transport.endpoints import Connection, listen
 from headrace.protocol.transport.failover import connect_to_any, leave_when_superseded
@@ -34,6 +35,7 @@ from headrace.protocol.transport.start_encoder import FactoryChunk, FactorySpool
 from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.exchange.draining import DRAIN_GRACE_S
+from headrace.worker.observation.exemptions import list_exempt_paths
 from headrace.worker.runtime.link_host import LinkHost
 from headrace.worker.runtime.options import WorkerOptions
 from headrace.worker.runtime.run_host import RunHost, WorkerResources
@@ -81,6 +83,7 @@ class _PeerAcceptor:
 class _WorkerServer:
     def __init__(self, options: WorkerOptions, scratch_directory: Path) -> None:
         self._options = options
+        self._release = get_release()
         self._scratch_directory = scratch_directory
         self._modules = ModuleCache(options.security)
         self._acceptor = _PeerAcceptor(self._modules)
@@ -163,6 +166,7 @@ class _WorkerServer:
             cpu_count=options.cpu_count,
             resources=options.resources,
             stage_names=options.stage_names,
+            release=self._release,
         )
         scratch_limit = options.scratch_limit_bytes or compute_default_limit(
             self._scratch_directory
@@ -251,6 +255,9 @@ class _WorkerServer:
                 await self._start_run(message, resources)
         elif isinstance(message, control.StopRun | control.LeaveRun):
             await self._leave_run(message, host, resources.spec)
+        elif isinstance(message, control.UpdateObservations):
+            if host is not None:
+                host.observer.handle_update(message)
         elif host is not None:
             host.post_event(message)
 
@@ -282,7 +289,8 @@ class _WorkerServer:
             message = f"cannot write to the scratch directory: {error}"
             self._send_to_coordinator(control.ReportFault(run.run_id, message))
         else:
-            self._host = RunHost(resources, run, directory)
+            exempt_paths = await asyncio.to_thread(list_exempt_paths, self._scratch_directory)
+            self._host = RunHost(resources, run, directory, exempt_paths)
             self._acceptor.links = self._host.links
 
     async def _stop_run(self) -> None:

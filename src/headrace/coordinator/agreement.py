@@ -1,0 +1,348 @@
+"""Makes the workers of a job agree on the files and libraries that each stage reads.
+
+No row is computed from an observation before it is accepted, and an accepted one holds for the
+rest of the job. See journal/observed-files.md.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from headrace.coordinator.commands import Outbox
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.protocol.messages.control import ReportObservations, UpdateObservations
+from headrace.protocol.messages.job import JobSpec, WorkerSpec
+from headrace.protocol.messages.observation import (
+    Observation,
+    ObservationKey,
+    find_changed_file,
+    get_file_limit,
+    is_volatile,
+)
+from headrace.table.commit.pipelines import build_file_refusal
+
+# A worker that has not answered after this long abstains, since its constructor may hang.
+VOTE_TIMEOUT_S = 120.0
+_MAX_NAMED_GROUP_COUNT, _MAX_NAMED_WORKER_COUNT = 4, 3
+
+
+@dataclass(slots=True)
+class _Group:
+    observation: Observation
+    worker_ids: set[str] = field(default_factory=set)
+
+
+@dataclass(slots=True)
+class _Ballot:
+    """The votes on one key. It is open once the stage's workers have been asked."""
+
+    proposal: Observation
+    groups: list[_Group] = field(default_factory=list)
+    awaited_ids: set[str] = field(default_factory=set)
+    deadline_s: float | None = None
+
+    def add_vote(self, worker_id: str, observation: Observation) -> None:
+        self.proposal = _narrow_readers(self.proposal, observation)
+        self.awaited_ids.discard(worker_id)
+        group = next((g for g in self.groups if g.observation.agrees_with(observation)), None)
+        if group is None:
+            self.groups.append(group := _Group(observation))
+        group.worker_ids.add(worker_id)
+
+    def remove_worker(self, worker_id: str) -> None:
+        self.awaited_ids.discard(worker_id)
+        for group in self.groups:
+            group.worker_ids.discard(worker_id)
+        self.groups = [group for group in self.groups if group.worker_ids]
+
+
+class Agreement:
+    """Call `advance` after each event.
+
+    Attributes:
+        fault: Set if the job must fail with this message.
+        change: Set if a file differs from the table's record and `on_change` is "reprocess". All
+            outcomes must then be invalidated, and the run opened again.
+        has_volatile_change: A stage has opened a volatile file that is not as it was for the first
+            rows of the table.
+    """
+
+    def __init__(
+        self,
+        run_id: str,
+        spec: JobSpec,
+        recorded: list[Observation],
+        membership: Membership,
+        outbox: Outbox,
+    ) -> None:
+        self.fault = self.change = ""
+        self.has_volatile_change = False
+        self._run_id = run_id
+        self._spec = spec
+        self._membership = membership
+        self._outbox = outbox
+        self._recorded = {item.key: self._remove_volatile_files(item) for item in recorded}
+        self._accepted: dict[ObservationKey, Observation] = {}
+        self._volatile_files: dict[ObservationKey, Observation] = {}
+        self._ballots: dict[ObservationKey, _Ballot] = {}
+        # The workers that have the run, also those that drain.
+        self._workers: dict[str, WorkerSpec] = {}
+        self._worker_faults: dict[str, str] = {}
+        # The keys that were accepted or narrowed since the last `advance`.
+        self._unsent_keys: set[ObservationKey] = set()
+
+    def add_worker(self, spec: WorkerSpec) -> None:
+        worker_id = spec.worker_id
+        self._workers[worker_id] = spec
+        queries = []
+        for ballot in self._ballots.values():
+            voters = self._membership.workers_by_stage[ballot.proposal.stage_index]
+            if ballot.deadline_s is not None and worker_id in voters:
+                ballot.awaited_ids.add(worker_id)
+                queries.append(replace(ballot.proposal, files=()))
+        recorded = [item for item in self._recorded.values() if item.kind == "file"]
+        self._send_update(worker_id, recorded, list(self._accepted.values()), queries)
+
+    def remove_worker(self, worker_id: str) -> None:
+        self._workers.pop(worker_id, None)
+        for ballot in self._ballots.values():
+            ballot.remove_worker(worker_id)
+
+    def handle_report(self, worker_id: str, report: ReportObservations) -> None:
+        for observation in report.accepted:
+            # Rows may have been computed from it, so no vote can change it.
+            if observation.key not in self._accepted:
+                self._accept(observation)
+            self._add_vote(worker_id, observation)
+        for key in report.abstentions:
+            if key in self._ballots:
+                self._ballots[key].awaited_ids.discard(worker_id)
+        for observation in report.observed:
+            if observation.kind == "volatile":
+                self._add_volatile_file(observation)
+            else:
+                self._add_vote(worker_id, observation)
+
+    def advance(self, time_s: float) -> None:
+        """Decide the ballots that can be decided, and send the results and the new queries."""
+        if self.fault or self.change or not (self._ballots or self._unsent_keys):
+            return
+        queries = self._open_ballots(time_s)
+        for ballot in list(self._ballots.values()):
+            if ballot.deadline_s is not None:
+                if time_s >= ballot.deadline_s:
+                    ballot.awaited_ids.clear()
+                self._decide_ballot(ballot)
+        if self.fault or self.change:
+            return
+        accepted = [self._accepted[key] for key in sorted(self._unsent_keys)]
+        self._unsent_keys.clear()
+        queries = [ballot for ballot in queries if ballot.proposal.key in self._ballots]
+        for worker_id in self._workers if accepted or queries else ():
+            own_queries = [
+                replace(b.proposal, files=()) for b in queries if worker_id in b.awaited_ids
+            ]
+            self._send_update(worker_id, [], accepted, own_queries)
+
+    def take_worker_faults(self) -> list[tuple[WorkerSpec, str]]:
+        """Return each worker that differs, and why it must leave the job."""
+        faults, self._worker_faults = self._worker_faults, {}
+        return [
+            (self._workers[key], fault) for key, fault in faults.items() if key in self._workers
+        ]
+
+    def list_observations(self) -> list[Observation]:
+        """Return what the table must record no later than the rows that have been reported."""
+        return [*self._accepted.values(), *self._volatile_files.values()]
+
+    def _add_vote(self, worker_id: str, observation: Observation) -> None:
+        if (accepted := self._accepted.get(observation.key)) is None:
+            ballot = self._ballots.setdefault(observation.key, _Ballot(observation))
+            ballot.add_vote(worker_id, observation)
+        elif not accepted.agrees_with(observation):
+            self._worker_faults.setdefault(worker_id, self._describe_fault(observation, accepted))
+        elif (narrowed := _narrow_readers(accepted, observation)) != accepted:
+            self._accept(narrowed)
+
+    def _add_volatile_file(self, observation: Observation) -> None:
+        self.has_volatile_change |= self._recorded.get(observation.key) != observation
+        if not self._recorded and len(self._volatile_files) < get_file_limit(observation):
+            self._volatile_files.setdefault(observation.key, observation)
+
+    def _open_ballots(self, time_s: float) -> list[_Ballot]:
+        """Open and return the new ballots. A file's ballot waits for room in the record."""
+        new_ballots = [ballot for ballot in self._ballots.values() if ballot.deadline_s is None]
+        if not new_ballots:
+            return []
+        known = self._recorded | self._accepted
+        known_counts = Counter(map(_get_quota, known.values()))
+        open_counts = Counter(
+            _get_quota(ballot.proposal)
+            for key, ballot in self._ballots.items()
+            if ballot.deadline_s is not None and key not in known
+        )
+        opened = []
+        for ballot in new_ballots:
+            proposal, quota = ballot.proposal, _get_quota(ballot.proposal)
+            if proposal.kind == "file" and proposal.key not in known:
+                if known_counts[quota] >= get_file_limit(proposal):
+                    del self._ballots[proposal.key]  # Its workers count the same, and proceed.
+                if known_counts[quota] + open_counts[quota] >= get_file_limit(proposal):
+                    continue
+                open_counts[quota] += 1
+            voter_ids = self._membership.workers_by_stage[proposal.stage_index].keys()
+            ballot.awaited_ids = set(voter_ids).difference(*(g.worker_ids for g in ballot.groups))
+            ballot.deadline_s = time_s + VOTE_TIMEOUT_S
+            opened.append(ballot)
+        return opened
+
+    def _decide_ballot(self, ballot: _Ballot) -> None:
+        if winner := self._select_winner(ballot):
+            self._accept(_narrow_readers(winner.observation, ballot.proposal))
+        elif ballot.groups and not ballot.awaited_ids:
+            self.fault = self.fault or self._describe_groups(ballot)
+        elif not ballot.awaited_ids:
+            del self._ballots[ballot.proposal.key]
+
+    def _select_winner(self, ballot: _Ballot) -> _Group | None:
+        proposal, groups = ballot.proposal, ballot.groups
+        recorded = self._recorded.get(proposal.key)
+        matching = next(
+            (g for g in groups if recorded and recorded.agrees_with(g.observation)), None
+        )
+        is_binding = recorded is not None and self._is_binding(recorded, proposal)
+        is_binding &= self._spec.on_change not in ("keep", "reprocess")
+        if is_binding and (matching or ballot.awaited_ids or not groups):
+            return matching
+        largest = max(groups, key=lambda group: len(group.worker_ids), default=None)
+        voter_count = len(ballot.awaited_ids) + sum(len(group.worker_ids) for group in groups)
+        if largest and (is_binding or 2 * len(largest.worker_ids) > voter_count):
+            return largest
+        if proposal.kind == "library" and not ballot.awaited_ids:
+            return matching
+        # Most stages load no file. They do not wait for the constructors of other workers.
+        is_empty = proposal.kind == "construction" and len(groups) == 1 and not proposal.files
+        return largest if is_empty and (matching or not recorded) else None
+
+    def _is_binding(self, recorded: Observation, observation: Observation) -> bool:
+        """Return whether rows from another value than `recorded` would mix two pipelines."""
+        if observation.kind == "file":  # The file of a single input may change with that input.
+            return not (recorded.readers or set()) & (observation.readers or set())
+        return observation.kind == "construction"
+
+    def _accept(self, observation: Observation) -> None:
+        if recorded := self._recorded.get(observation.key):
+            if recorded.agrees_with(observation):
+                observation = _require_files(observation, recorded)
+            elif self._is_binding(recorded, observation) and self._spec.on_change != "keep":
+                self._refuse_change(observation, recorded)
+                return
+            observation = _narrow_readers(observation, recorded)
+        self._accepted[observation.key] = observation
+        self._unsent_keys.add(observation.key)
+        if ballot := self._ballots.pop(observation.key, None):
+            for group in ballot.groups:
+                for worker_id in sorted(group.worker_ids):
+                    self._add_vote(worker_id, group.observation)
+
+    def _refuse_change(self, observation: Observation, recorded: Observation) -> None:
+        stage_name = self._spec.stages[observation.stage_index].name
+        path = find_changed_file(observation.files, recorded.files) or observation.name
+        if observation.kind == "construction" and path not in {f.path for f in observation.files}:
+            difference = f"stage {stage_name!r} no longer reads the file {path}"
+        else:
+            difference = f"stage {stage_name!r} reads the file {path}, whose content is new"
+        if self._spec.on_change == "reprocess":
+            self.change = self.change or difference
+        else:
+            self.fault = self.fault or str(build_file_refusal(difference, path))
+
+    def _remove_volatile_files(self, observation: Observation) -> Observation:
+        patterns = self._spec.stages[observation.stage_index].volatile_files
+        files = [file for file in observation.files if not is_volatile(file.path, patterns)]
+        return replace(observation, files=tuple(files))
+
+    def _describe_fault(self, observation: Observation, accepted: Observation) -> str:
+        stage_name = self._spec.stages[observation.stage_index].name
+        if observation.kind == "library":
+            return (
+                f"stage {stage_name!r} imports {observation.name} {observation.value} on this "
+                f"worker, but the job uses {accepted.name} {accepted.value}. Install the same "
+                "version on all workers, and restart this one"
+            )
+        path = find_changed_file(observation.files, accepted.files) or observation.name
+        return (
+            f"the file {path}, which stage {stage_name!r} reads, differs on this worker from the "
+            "one that the job uses, or has changed during the job. Give all workers the same file "
+            f"and restart this one, or pass write_delta(volatile_files={[path]}) if it may differ"
+        )
+
+    def _describe_groups(self, ballot: _Ballot) -> str:
+        first, second = (group.observation for group in (*ballot.groups, *ballot.groups)[:2])
+        path = find_changed_file(first.files, second.files) or ballot.proposal.name
+        subject, remedy = f"the file {path}", f"file, or pass write_delta(volatile_files={[path]})"
+        if first.kind == "library":
+            subject, remedy = f"the version of {first.name}", "version"
+        texts = []
+        for group in ballot.groups[:_MAX_NAMED_GROUP_COUNT]:
+            other = second if group.observation is first else first
+            names = ", ".join(sorted(group.worker_ids)[:_MAX_NAMED_WORKER_COUNT])
+            if (omitted_count := len(group.worker_ids) - _MAX_NAMED_WORKER_COUNT) > 0:
+                names += f" and {omitted_count} more"
+            texts.append(f"{_describe_value(group.observation, other)} on {names}")
+        return (
+            f"the workers of stage {self._spec.stages[first.stage_index].name!r} differ in "
+            f"{subject}, and no group has a majority: {'; '.join(texts)}. Give all workers the "
+            f"same {remedy}"
+        )
+
+    def _send_update(
+        self,
+        worker_id: str,
+        recorded: list[Observation],
+        accepted: list[Observation],
+        queries: list[Observation],
+    ) -> None:
+        if recorded or accepted or queries:
+            update = UpdateObservations(self._run_id, recorded, accepted, queries)
+            self._outbox.send_message(worker_id, update)
+
+
+def describe_release_fault(worker_release: str, release: str) -> str | None:
+    """Return why a worker with `worker_release` cannot serve a coordinator with `release`."""
+    if worker_release == release:
+        return None
+    return (
+        f"it runs another Headrace release (source {worker_release}) than the coordinator (source "
+        f"{release}). Install the same release on both, and restart the one that has changed"
+    )
+
+
+def _get_quota(observation: Observation) -> tuple[int, str, int]:
+    return observation.stage_index, observation.kind, get_file_limit(observation)
+
+
+def _narrow_readers(observation: Observation, other: Observation) -> Observation:
+    if other.readers is None or observation.readers is None:
+        return replace(
+            observation, readers=observation.readers if other.readers is None else other.readers
+        )
+    return replace(observation, readers=observation.readers & other.readers)
+
+
+def _require_files(observation: Observation, recorded: Observation) -> Observation:
+    """A file that an earlier job has required stays so, although this one has downloaded it."""
+    digests = {file.digest for file in recorded.files if file.role == "required"}
+    files = [replace(f, role="required") if f.digest in digests else f for f in observation.files]
+    return replace(observation, files=tuple(files))
+
+
+def _describe_value(observation: Observation, other: Observation) -> str:
+    if observation.kind == "library":
+        return observation.value
+    path = find_changed_file(observation.files, other.files)
+    digests = {
+        file.path: f"{file.path} with SHA-256 {file.digest[:12]}" for file in observation.files
+    }
+    return digests.get(path, "no such file") if path else f"SHA-256 {observation.value[:12]}"

@@ -1,0 +1,1 @@
+"""The files and libraries that stages read. See journal/observed-files.md."""

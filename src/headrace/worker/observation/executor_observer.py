@@ -1,0 +1,249 @@
+"""Observes what the stages of one executor read, and suspends it until that is accepted."""
+
+import asyncio
+import os
+import zlib
+from collections.abc import Awaitable
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from headrace.memory.opens import OpenCall
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.observation import (
+    FileDigest,
+    FileRole,
+    Observation,
+    ObservationKey,
+    is_volatile,
+)
+from headrace.protocol.status_cell import BACKOFF
+from headrace.worker.observation.exemptions import Exemptions
+from headrace.worker.observation.file_reader import Stamp, read_stamp
+from headrace.worker.observation.run_observer import RunObserver, describe_file, describe_libraries
+
+_WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
+
+
+class RunningInput(NamedTuple):
+    input_id: str
+    # Empty unless this worker holds the input's lease.
+    uri: str
+    is_control: bool
+
+
+class OpenedFile(NamedTuple):
+    stage_offset: int
+    # The absolute path as it was opened, and in normal form.
+    path: str
+    normal_path: str
+    # What identifies it in a call: `normal_path`, or a path relative to the worker's directory.
+    name: str
+    is_read: bool
+
+
+class _LoadedFile(NamedTuple):
+    path: str
+    stamp: Stamp
+    digest: asyncio.Future[str | None]
+
+
+class ExecutorObserver:
+    """`first_index` is the index of the first of `stages` in the pipeline."""
+
+    def __init__(
+        self,
+        run_observer: RunObserver,
+        stages: list[StageSpec],
+        first_index: int,
+        exempt_paths: list[str],
+    ) -> None:
+        self.is_constructed = False
+        self._run = run_observer
+        self._files = run_observer.files
+        self._stages = stages
+        self._first_index = first_index
+        self._exemptions = [Exemptions(exempt_paths, stage.named_paths) for stage in stages]
+        self._user_offsets = [
+            index
+            for index, stage in enumerate(stages)
+            if not stage.is_built_in and stage.kind not in ("fetch", "write")
+        ]
+        self._directory = os.getcwdb()
+        # By stage offset and normal path: what the constructors have read, and have only written.
+        self._loaded_files: dict[tuple[int, str], _LoadedFile] = {}
+        self._created_paths: dict[tuple[int, str], str] = {}
+        self._has_voted = False
+        self._digest_wait_count = self._acceptance_wait_count = 0
+        for offset in self._user_offsets:
+            run_observer.begin_construction(first_index + offset)
+
+    @property
+    def observes_files(self) -> bool:
+        return bool(self._user_offsets)
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether the executor waits for a reason that must count against no timeout."""
+        is_hashing = self._digest_wait_count > 0 and self._files.is_progressing
+        return is_hashing or self._acceptance_wait_count > 0
+
+    def select_file(
+        self, call: OpenCall, activity: int, *, is_main_thread: bool
+    ) -> OpenedFile | None:
+        """Return the file of `call`, unless it is exempt. `activity` is from the status cell."""
+        offset = activity if activity < BACKOFF else activity - BACKOFF
+        if offset not in self._user_offsets:
+            if offset < len(self._stages) and is_main_thread:
+                return None
+            offset = self._user_offsets[0]
+        is_read = not call.flags & _WRITE_FLAGS
+        if not is_read and (self.is_constructed or call.flags & os.O_APPEND):
+            return None
+        path = os.fsdecode(call.path)
+        if self._exemptions[offset].is_exempt(normal_path := os.path.normpath(path)):
+            return None
+        name = os.path.normpath(os.fsdecode(call.name))
+        name = name if call.directory == self._directory else normal_path
+        return OpenedFile(offset, path, normal_path, name, is_read)
+
+    async def check_file(self, file: OpenedFile, inputs: list[RunningInput]) -> bool:
+        """Return True once the open may proceed, or False if the executor must be replaced."""
+        if is_volatile(file.normal_path, self._stages[file.stage_offset].volatile_files):
+            await self._check_volatile_file(file)
+        elif not file.is_read:
+            self._created_paths[file.stage_offset, file.normal_path] = file.path
+        elif not self.is_constructed:
+            await self._load_file(file)
+        elif loaded := self._find_loaded_file(file.normal_path):
+            return await self._is_unchanged(loaded)
+        elif not any({item.uri, item.input_id} & {file.path, file.normal_path} for item in inputs):
+            await self._check_call_file(file, inputs)
+        return True
+
+    async def check_modules(self, module_names: list[str]) -> bool:
+        """Return True once the libraries of `module_names` are accepted for all stages."""
+        indexes = range(self._first_index, self._first_index + len(self._stages))
+        keys = [(index, name) for index in indexes for name in module_names]
+        await self._wait_for_acceptance(
+            await self._files.run_call(partial(describe_libraries, keys))
+        )
+        return True
+
+    async def check_construction(self, *, uses_network: bool) -> bool:
+        """Return True once the constructors' files are accepted, or False if one has changed."""
+        self.is_constructed = True
+        observations, earlier_files = [], list[FileDigest]()
+        for offset in self._user_offsets:
+            if (files := await self._list_digests(offset, uses_network)) is None:
+                return False
+            index = self._first_index + offset
+            observations.append(Observation(index, "construction", files=(*files, *earlier_files)))
+            # Without fusion, a later stage may read them itself, such as at a shared import.
+            earlier_files += [replace(file, role="optional") for file in files]
+        self._end_construction(has_failed=False)
+        await self._wait_for_acceptance(observations)
+        return True
+
+    def close(self) -> None:
+        self._end_construction(has_failed=True)
+        for file in self._loaded_files.values():
+            file.digest.cancel()
+
+    def _end_construction(self, *, has_failed: bool) -> None:
+        for offset in () if self._has_voted else self._user_offsets:
+            self._run.end_construction(self._first_index + offset, has_failed=has_failed)
+        self._has_voted = True
+
+    async def _load_file(self, file: OpenedFile) -> None:
+        """Start the digest of a file, which runs beside the constructor."""
+        stamp = await self._read_stamp(file.path)
+        loaded = self._loaded_files.get(key := (file.stage_offset, file.normal_path))
+        # The first stamp of a file that is older than the run shows whether it changes.
+        if stamp and stamp.size_bytes and (not loaded or self._run.is_written_in_run(loaded.stamp)):
+            digest = asyncio.ensure_future(self._files.compute_digest(file.path, stamp))
+            self._loaded_files[key] = _LoadedFile(file.path, stamp, digest)
+            if self._run.is_written_in_run(stamp):  # The constructor may delete it soon.
+                await self._wait_for_digest(digest)
+
+    def _find_loaded_file(self, normal_path: str) -> _LoadedFile | None:
+        files = (self._loaded_files.get((offset, normal_path)) for offset in self._user_offsets)
+        return next(filter(None, files), None)
+
+    async def _is_unchanged(self, loaded: _LoadedFile) -> bool:
+        is_scratch_file = self._run.is_written_in_run(loaded.stamp)
+        return is_scratch_file or await self._read_stamp(loaded.path) == loaded.stamp
+
+    async def _list_digests(self, offset: int, uses_network: bool) -> list[FileDigest] | None:
+        files = []
+        written_role: FileRole = "download" if uses_network else "optional"
+        for key, loaded in list(self._loaded_files.items()):
+            if key[0] == offset:
+                digest = await self._wait_for_digest(loaded.digest)
+                if not await self._is_unchanged(loaded):
+                    return None
+                role = written_role if self._run.is_written_in_run(loaded.stamp) else "required"
+                files += [FileDigest(key[1], digest, role)] if digest else []
+        # A later construction may read these, as it does with a warm cache.
+        for key, path in list(self._created_paths.items()):
+            is_unread = key[0] == offset and key not in self._loaded_files
+            if is_unread and (stamp := await self._read_stamp(path)) and stamp.size_bytes:
+                digest = await self._wait_for_digest(self._files.compute_digest(path, stamp))
+                files += [FileDigest(key[1], digest, "optional")] if digest else []
+        return sorted(files, key=lambda file: file.path)
+
+    async def _check_call_file(self, file: OpenedFile, inputs: list[RunningInput]) -> None:
+        observation = describe_file(self._first_index + file.stage_offset, file.name)
+        observation = replace(observation, readers=_compute_checksums(inputs))
+        if not self._run.can_record(observation):
+            observation = self._run.narrow_readers(observation)
+            if not self._run.can_record(observation):
+                return
+        if not (digest := await self._read_digest(file.path, observation.key)):
+            return
+        if self._run.get_known_value(observation.key) not in (None, digest):
+            # Only an input that gets a new outcome may have changed with its file.
+            readers = _compute_checksums([item for item in inputs if not item.is_control])
+            observation = replace(observation, readers=readers)
+        await self._wait_for_acceptance([replace(observation, value=digest)])
+
+    async def _read_digest(self, path: str, key: ObservationKey) -> str | None:
+        """Return None for a scratch file, and for one that is missing or unreadable."""
+        previous_stamp = None
+        while (stamp := await self._read_stamp(path)) and stamp != previous_stamp:
+            if self._run.is_scratch_file(key, stamp):
+                break
+            if digest := await self._wait_for_digest(self._files.compute_digest(path, stamp)):
+                return digest
+            previous_stamp = stamp
+        return None
+
+    async def _check_volatile_file(self, file: OpenedFile) -> None:
+        observation = describe_file(self._first_index + file.stage_offset, file.name)
+        observation = replace(observation, kind="volatile", name="")
+        if file.is_read and self._run.needs_volatile_file(observation.key):
+            stamp = await self._read_stamp(file.path)
+            value = f"{stamp.size_bytes} {stamp.modified_ns}" if stamp else ""
+            self._run.add_volatile_file(replace(observation, value=value))
+
+    async def _read_stamp(self, path: str) -> Stamp | None:
+        return await self._files.run_call(partial(read_stamp, path))
+
+    async def _wait_for_digest(self, digest: Awaitable[str | None]) -> str | None:
+        self._digest_wait_count += 1
+        try:
+            return await digest
+        finally:
+            self._digest_wait_count -= 1
+
+    async def _wait_for_acceptance(self, observations: list[Observation]) -> None:
+        self._acceptance_wait_count += 1
+        try:
+            await self._run.wait_for_acceptance(observations)
+        finally:
+            self._acceptance_wait_count -= 1
+
+
+def _compute_checksums(inputs: list[RunningInput]) -> frozenset[int]:
+    return frozenset(zlib.crc32(item.input_id.encode(errors="replace")) for item in inputs)

@@ -1,0 +1,87 @@
+"""The files that are no part of a pipeline. A gap in this list refuses a job, but mixes no rows."""
+
+import getpass
+import os
+import re
+import sys
+import tempfile
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from headrace.worker.observation.libraries import list_package_paths
+
+# These have no stable content, or another meaning in each process.
+_VIRTUAL_PREFIXES = ("/proc/", "/sys/", "/dev/fd/", "/dev/std")
+_SYSTEM_PATHS = ("/bin", "/dev", "/etc", "/lib", "/lib64", "/run", "/sbin", "/usr", "/var/run")
+_SYSTEM_CACHES = ("/var/cache/fontconfig", "/var/cache/ldconfig")
+# Users keep their own files in these parts of the system's directories.
+_USER_PATHS = ("/dev/shm", "/run/media", "/run/user", "/usr/src")
+_INSTALLATION_NAMES = ("bin", "etc", "include", "lib", "lib64", "share", "ssl", "pyvenv.cfg")
+_HOME_NAMES = (
+    *(".aws", ".azure", ".boto", ".config/gcloud", ".huggingface", ".kube", ".netrc", ".ssh"),
+    *(".cache/fontconfig", ".cache/matplotlib", ".cache/numba", ".cache/torch/kernels"),
+    *(".nv", ".triton"),
+)
+# Each holds the path of credentials, or of the cache of a compiler.
+_PATH_VARIABLES = (
+    *("AWS_CA_BUNDLE", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"),
+    *("AWS_WEB_IDENTITY_TOKEN_FILE", "AZURE_FEDERATED_TOKEN_FILE", "CURL_CA_BUNDLE"),
+    *("GOOGLE_APPLICATION_CREDENTIALS", "HF_TOKEN_PATH", "NETRC", "REQUESTS_CA_BUNDLE"),
+    *("SSL_CERT_DIR", "SSL_CERT_FILE"),
+    *("CUDA_CACHE_PATH", "HF_XET_CACHE", "NUMBA_CACHE_DIR", "TORCHINDUCTOR_CACHE_DIR"),
+    "TRITON_CACHE_DIR",
+)
+_HUGGING_FACE_NAMES = ("stored_tokens", "token", "xet")
+_EXEMPT_PATTERN = re.compile(
+    # Modules, shared libraries and the metadata of distributions.
+    r"\.(py|pyc|so(\.\d+)*)$|/__pycache__/|\.(dist|egg)-info/"
+    # What the Hugging Face cache knows about a repository, as opposed to its files.
+    r"|/(models|datasets|spaces)--[^/]+/(?!snapshots/|blobs/)"
+)
+
+
+def list_exempt_paths(scratch_directory: Path) -> list[str]:
+    """Return the exempt files and directories of this worker. It blocks."""
+    home = os.path.expanduser("~")
+    cache = os.environ.get("XDG_CACHE_HOME", f"{home}/.cache")
+    hugging_face_home = os.environ.get("HF_HOME", f"{cache}/huggingface")
+    paths = [
+        *_SYSTEM_PATHS,
+        *_SYSTEM_CACHES,
+        *list_package_paths(),
+        str(scratch_directory),
+        str(Path(__file__).parents[2]),
+        *(
+            f"{root}/{name}"
+            for root in (sys.prefix, sys.base_prefix)
+            for name in _INSTALLATION_NAMES
+        ),
+        *(f"{home}/{name}" for name in _HOME_NAMES),
+        *(f"{hugging_face_home}/{name}" for name in _HUGGING_FACE_NAMES),
+        *filter(None, map(os.environ.get, _PATH_VARIABLES)),
+    ]
+    with suppress(KeyError, OSError):  # A container's user may have no name.
+        paths.append(f"{tempfile.gettempdir()}/torchinductor_{getpass.getuser()}")
+    return [resolve(path) for path in paths for resolve in (os.path.abspath, os.path.realpath)]
+
+
+class Exemptions:
+    """The longest of `exempt_paths` and `named_paths` that contains a file decides about it."""
+
+    def __init__(self, exempt_paths: Iterable[str], named_paths: Iterable[str]) -> None:
+        self._named_paths = set(map(os.path.normpath, named_paths))
+        self._verdicts = dict.fromkeys([*_USER_PATHS, *self._named_paths], False)
+        self._verdicts.update(dict.fromkeys(exempt_paths, True))
+
+    def is_exempt(self, path: str) -> bool:
+        """`path` must be absolute and normalized."""
+        if path.startswith(_VIRTUAL_PREFIXES):
+            return True
+        if path in self._named_paths:
+            return False
+        if _EXEMPT_PATTERN.search(path):
+            return True
+        while path and path not in self._verdicts:
+            path = path.rpartition("/")[0]
+        return self._verdicts.get(path, False)

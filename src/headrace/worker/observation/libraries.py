@@ -1,0 +1,100 @@
+"""The version of the library that provides a module on this machine. All functions block."""
+
+import functools
+import os
+import re
+import sys
+from contextlib import suppress
+from importlib.machinery import EXTENSION_SUFFIXES
+from pathlib import Path
+from typing import NamedTuple
+
+from headrace.protocol.release import compute_source_digest
+
+# The local part of a version, such as "+cpu" or "+cu126", names a build of the same source.
+_METADATA_PATTERN = re.compile(r"([^-]+)-([^-+]+)(\+[^-]*)?(-.*)?\.(dist|egg)-info")
+# The top-level entry of a module in a RECORD file.
+_RECORD_PATTERN = re.compile(rb"\n(\w+)[/.]")
+
+
+class Library(NamedTuple):
+    name: str
+    version: str
+
+
+class _Directory:
+    """An entry of the module search path, as of one modification time."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        matches = filter(None, map(_METADATA_PATTERN.fullmatch, sorted(os.listdir(path))))
+        self._libraries = {match[0]: Library(match[1], match[2]) for match in matches}
+
+    def find_owner(self, relative_path: str) -> Library | None:
+        """Return the distribution that has installed the module or package at `relative_path`."""
+        for library in self._libraries.values():
+            if library.name.lower() == relative_path.removesuffix(".py").lower():
+                return library
+        candidates = self.owners.get(re.split("[/.]", relative_path)[0], [])
+        if len(candidates) > 1:  # They share a namespace package.
+            entry = re.compile(b"\n%b[/,]" % re.escape(os.fsencode(relative_path)))
+            candidates = [name for name in candidates if entry.search(self._read_record(name))]
+        return self._libraries[candidates[0]] if candidates else None
+
+    @functools.cached_property
+    def owners(self) -> dict[str, list[str]]:
+        """The metadata directories of the distributions that have files under each entry."""
+        owners: dict[str, list[str]] = {}
+        for name in self._libraries:
+            for entry in set(_RECORD_PATTERN.findall(self._read_record(name))):
+                owners.setdefault(entry.decode(), []).append(name)
+        return owners
+
+    def _read_record(self, metadata_name: str) -> bytes:
+        with suppress(OSError):
+            return b"\n" + (self.path / metadata_name / "RECORD").read_bytes()
+        return b""
+
+
+def find_library(module_name: str) -> Library | None:
+    """Return the module's distribution or, if it has none, the digest of its source."""
+    relative_path = module_name.replace(".", "/")
+    for directory in _list_directories():
+        with suppress(OSError):
+            if path := _find_module(directory.path / relative_path):
+                owner = directory.find_owner(str(path.relative_to(directory.path)))
+                return owner or Library(module_name, f"source {compute_source_digest(path)}")
+    return None
+
+
+def list_package_paths() -> list[str]:
+    """Return the directories that hold only installed packages."""
+    paths = []
+    for directory in _list_directories():
+        if directory.path.name in ("site-packages", "dist-packages"):
+            paths.append(str(directory.path))
+        else:  # `pip install --target` may share a directory with the user's files.
+            paths += [str(directory.path / entry) for entry in directory.owners]
+    return paths
+
+
+def _find_module(path: Path) -> Path | None:
+    if (path / "__init__.py").exists():
+        return path
+    if (source_path := path.with_suffix(".py")).exists():
+        return source_path
+    return next(filter(Path.exists, map(path.with_suffix, EXTENSION_SUFFIXES)), None)
+
+
+def _list_directories() -> list[_Directory]:
+    directories = []
+    # Executors have the same search path, without the directory of the worker's own script.
+    for path in sys.path[not sys.flags.safe_path :]:
+        with suppress(OSError):
+            directories.append(_read_directory(os.path.abspath(path), os.stat(path).st_mtime_ns))
+    return directories
+
+
+@functools.lru_cache(maxsize=256)
+def _read_directory(path: str, _modified_ns: int) -> _Directory:
+    return _Directory(Path(path))

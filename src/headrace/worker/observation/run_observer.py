@@ -1,0 +1,194 @@
+"""A worker's part in the agreement on the files and libraries of one run."""
+
+import asyncio
+import hashlib
+import os
+import time
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Coroutine, Iterable
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+
+from headrace.protocol.messages.control import ReportObservations, StartRun, UpdateObservations
+from headrace.protocol.messages.observation import (
+    MAX_INPUT_FILE_COUNT,
+    Observation,
+    ObservationKey,
+    get_file_limit,
+)
+from headrace.worker.observation.file_reader import FileReader, Stamp, read_stamp
+from headrace.worker.observation.libraries import find_library
+
+_MAX_RECENT_FILE_COUNT = 4096
+
+
+def describe_file(stage_index: int, name: str) -> Observation:
+    """Return the observation of the file that a call opens as `name`, as yet without a value."""
+    identifier = hashlib.sha256(os.fsencode(name)).hexdigest()[:24]
+    return Observation(stage_index, "file", identifier, name)
+
+
+def describe_libraries(keys: Iterable[tuple[int, str]]) -> list[Observation]:
+    """Return the observation of each stage index and module name that has a library. It blocks."""
+    keys = list(keys)
+    libraries = {name: find_library(name) for name in {name for _, name in keys}}
+    return [
+        Observation(stage_index, "library", name, *library)
+        for stage_index, name in keys
+        if (library := libraries[name])
+    ]
+
+
+class RunObserver:
+    """Reports observations to the coordinator, waits for their acceptance, and answers queries.
+
+    Args:
+        construct_stage: Starts an executor of the stage with that index, if it fits at once.
+        start_task: Runs a coroutine until it ends or the run stops.
+    """
+
+    def __init__(
+        self,
+        run: StartRun,
+        send_message: Callable[[ReportObservations], None],
+        construct_stage: Callable[[int], None],
+        start_task: Callable[[Coroutine[Any, Any, None]], object],
+    ) -> None:
+        self.run = run
+        self.files = FileReader()
+        self._send_message = send_message
+        self._construct_stage = construct_stage
+        self._start_task = start_task
+        self._start_ns = time.time_ns()
+        self._accepted: dict[ObservationKey, Observation] = {}
+        # The accepted observations, and those of the table's record that none has replaced.
+        self._known: dict[ObservationKey, Observation] = {}
+        # The known files by stage index and limit.
+        self._file_counts: Counter[tuple[int, int]] = Counter()
+        # The observations for which executors wait, by the identity of their lists.
+        self._pending: dict[int, list[Observation]] = {}
+        self._volatile_files: dict[ObservationKey, Observation] = {}
+        # The readers of the files for which the table has no room.
+        self._recent_readers: OrderedDict[ObservationKey, frozenset[int]] = OrderedDict()
+        # By stage index: how many executors have yet to report their construction.
+        self._construction_counts: Counter[int] = Counter()
+        self._updated = asyncio.Event()
+
+    def is_written_in_run(self, stamp: Stamp) -> bool:
+        return stamp.changed_ns >= self._start_ns
+
+    def is_scratch_file(self, key: ObservationKey, stamp: Stamp) -> bool:
+        """Return whether a file of a call is unknown, and is empty or was written in the run."""
+        return key not in self._known and (not stamp.size_bytes or self.is_written_in_run(stamp))
+
+    def get_known_value(self, key: ObservationKey) -> str | None:
+        return self._known[key].value if key in self._known else None
+
+    def can_record(self, observation: Observation) -> bool:
+        """Return whether `observation` is known, or the table has room for it."""
+        if observation.kind != "file" or observation.key in self._known:
+            return True
+        limit = get_file_limit(observation)
+        return self._file_counts[observation.stage_index, limit] < limit
+
+    def narrow_readers(self, observation: Observation) -> Observation:
+        """Return a file that cannot be recorded with the readers of its recent opens too."""
+        readers = observation.readers or frozenset()
+        readers &= self._recent_readers.pop(observation.key, readers)
+        self._recent_readers[observation.key] = readers
+        if len(self._recent_readers) > _MAX_RECENT_FILE_COUNT:
+            self._recent_readers.popitem(last=False)
+        return replace(observation, readers=readers)
+
+    async def wait_for_acceptance(self, observations: list[Observation]) -> None:
+        """Return once rows may be computed from `observations`. Otherwise the run is stopped."""
+        if not (pending := self._list_unaccepted(observations)):
+            return
+        self._pending[id(pending)] = pending
+        self._send_report(observed=list(pending))
+        try:
+            while pending:
+                await self._updated.wait()
+                pending[:] = self._list_unaccepted(pending)
+        finally:
+            del self._pending[id(pending)]
+
+    def needs_volatile_file(self, key: ObservationKey) -> bool:
+        return key not in self._volatile_files and len(self._volatile_files) < MAX_INPUT_FILE_COUNT
+
+    def add_volatile_file(self, observation: Observation) -> None:
+        self._volatile_files[observation.key] = observation
+        self._send_report(observed=[observation])
+
+    def begin_construction(self, stage_index: int) -> None:
+        self._construction_counts[stage_index] += 1
+
+    def end_construction(self, stage_index: int, *, has_failed: bool) -> None:
+        """The coordinator may be waiting for the vote of this construction."""
+        self._construction_counts[stage_index] -= 1
+        if has_failed and not self._construction_counts[stage_index]:
+            self._send_report(abstentions=[Observation(stage_index, "construction").key])
+
+    def repeat_reports(self) -> None:
+        """Call it on each new connection, and when a provisional run is confirmed."""
+        observed = [item for items in self._pending.values() for item in items]
+        observed += self._volatile_files.values()
+        if observed or self._accepted:
+            self._send_report(observed=observed, accepted=list(self._accepted.values()))
+
+    def handle_update(self, update: UpdateObservations) -> None:
+        for observation in update.recorded:
+            if observation.key not in self._accepted:
+                self._set_known(observation)
+        for observation in update.accepted:
+            self._accepted[observation.key] = observation
+            self._set_known(observation)
+        self._updated.set()
+        self._updated = asyncio.Event()
+        if queries := [query for query in update.queries if not self._will_report(query)]:
+            self._start_task(self._answer_queries(queries))
+
+    def _set_known(self, observation: Observation) -> None:
+        if observation.kind == "file":
+            if previous := self._known.get(observation.key):
+                self._file_counts[previous.stage_index, get_file_limit(previous)] -= 1
+            self._file_counts[observation.stage_index, get_file_limit(observation)] += 1
+        self._known[observation.key] = observation
+
+    def _list_unaccepted(self, observations: list[Observation]) -> list[Observation]:
+        def is_accepted(observation: Observation) -> bool:
+            if (accepted := self._accepted.get(observation.key)) is None:
+                return not self.can_record(observation)
+            has_readers = (accepted.readers or set()) <= (observation.readers or set())
+            return has_readers and accepted.agrees_with(observation)
+
+        return [observation for observation in observations if not is_accepted(observation)]
+
+    def _will_report(self, query: Observation) -> bool:
+        """Only a construction answers for itself, because each worker may load its own paths."""
+        if query.kind != "construction":
+            return False
+        if not self._construction_counts[query.stage_index]:
+            self._construct_stage(query.stage_index)
+        return self._construction_counts[query.stage_index] > 0
+
+    async def _answer_queries(self, queries: list[Observation]) -> None:
+        modules = [
+            (item.stage_index, item.identifier) for item in queries if item.kind == "library"
+        ]
+        observed = await self.files.run_call(partial(describe_libraries, modules))
+        for query in queries:
+            if query.kind == "file":
+                stamp = await self.files.run_call(partial(read_stamp, query.name))
+                if not stamp or self.is_scratch_file(query.key, stamp):
+                    continue
+                if digest := await self.files.compute_digest(query.name, stamp):
+                    observed.append(replace(query, value=digest, readers=None))
+        unknown_keys = {item.key for item in queries} - {item.key for item in observed}
+        self._send_report(observed=observed, abstentions=sorted(unknown_keys))
+
+    def _send_report(self, **fields: Any) -> None:
+        if not self.run.is_provisional:
+            self._send_message(ReportObservations(self.run.run_id, **fields))

@@ -1,0 +1,115 @@
+"""Delays one executor's opens and messages until what it has read is accepted."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from headrace.memory.gate import Notification
+from headrace.memory.opens import PATH_SYSCALLS, OpenCall, read_open_call
+from headrace.protocol.messages.executor import (
+    EmitLog,
+    ExecutorMessage,
+    FileOpened,
+    ModulesImported,
+    ObservationMessage,
+    Ready,
+    ReplaceExecutor,
+)
+from headrace.protocol.status_cell import StatusCell
+from headrace.worker.observation.executor_observer import ExecutorObserver, OpenedFile, RunningInput
+
+
+class ObservationHost:
+    """Passes the executor's messages to `deliver_message`, in order.
+
+    Args:
+        list_inputs: Returns the inputs that the executor may be running, given the `attempt_id` of
+            its status cell.
+    """
+
+    def __init__(
+        self,
+        observer: ExecutorObserver,
+        status: StatusCell,
+        list_inputs: Callable[[int], list[RunningInput]],
+        deliver_message: Callable[[ExecutorMessage], None],
+    ) -> None:
+        self._observer = observer
+        self._status = status
+        self._list_inputs = list_inputs
+        self._deliver_message = deliver_message
+        self._tasks: set[asyncio.Task[bool]] = set()
+        self._is_closed = False
+        # The checks that messages must not overtake, and those messages.
+        self._barrier_count = 0
+        self._held_messages: deque[ExecutorMessage] = deque()
+
+    def suspend_open(
+        self, notification: Notification, pid: int, resume_call: Callable[[], None]
+    ) -> bool:
+        """Return whether `notification` is an open that needs a check. That then resumes it."""
+        if notification.syscall not in PATH_SYSCALLS or not self._observer.observes_files:
+            return False
+        try:
+            call = read_open_call(notification)
+        except (OSError, OverflowError):  # The caller was killed, or an argument is invalid.
+            return False
+        status, is_main_thread = self._status.read_status(), notification.thread_id == pid
+        if file := self._observer.select_file(call, status.activity, is_main_thread=is_main_thread):
+            self._start_check(self._check_file(file, status.attempt_id), resume_call)
+        return file is not None
+
+    def handle_message(self, message: ExecutorMessage | ObservationMessage) -> None:
+        if isinstance(message, FileOpened):
+            call = OpenCall(message.directory, message.name, message.flags)
+            if file := self._observer.select_file(call, message.activity, is_main_thread=True):
+                self._add_barrier(self._check_file(file, message.attempt_id))
+        elif isinstance(message, ModulesImported):
+            self._add_barrier(self._observer.check_modules(message.names))
+        elif type(message) is Ready:
+            self._held_messages.append(message)
+            self._add_barrier(self._check_construction(set(self._tasks)))
+        elif self._barrier_count and type(message) is not EmitLog:
+            self._held_messages.append(message)
+        else:
+            self._deliver_message(message)
+
+    def close(self) -> None:
+        self._is_closed = True
+        for task in self._tasks:
+            task.cancel()
+
+    def _check_file(self, file: OpenedFile, attempt_id: int) -> Coroutine[Any, Any, bool]:
+        inputs = self._list_inputs(attempt_id) if self._observer.is_constructed else []
+        return self._observer.check_file(file, inputs)
+
+    async def _check_construction(self, earlier_checks: set[asyncio.Task[bool]]) -> bool:
+        if earlier_checks:
+            await asyncio.wait(earlier_checks)
+        uses_network = self._status.read_status().uses_network
+        return await self._observer.check_construction(uses_network=uses_network)
+
+    def _add_barrier(self, check: Coroutine[Any, Any, bool]) -> None:
+        self._barrier_count += 1
+        self._start_check(check, self._remove_barrier)
+
+    def _remove_barrier(self) -> None:
+        self._barrier_count -= 1
+        while self._held_messages and not self._barrier_count:
+            self._deliver_message(self._held_messages.popleft())
+
+    def _start_check(self, check: Coroutine[Any, Any, bool], proceed: Callable[[], None]) -> None:
+        def finish_check(task: asyncio.Task[bool]) -> None:
+            self._tasks.discard(task)
+            if task.cancelled() or self._is_closed:
+                return
+            # An exception reaches the loop's handler, which stops the worker.
+            if task.result():
+                proceed()
+            else:
+                self._deliver_message(ReplaceExecutor())
+
+        task = asyncio.create_task(check)
+        self._tasks.add(task)
+        task.add_done_callback(finish_check)
