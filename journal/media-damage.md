@@ -89,3 +89,16 @@ with the `ffmpeg` command. Five kinds of MediaRecorder output of Chromium match 
 
 `pi-heif` has LGPL wheels but was discontinued in June 2026. `pillow-heif` is maintained; its wheel
 includes x265 under the GPL, as PyAV's wheel already does.
+
+## Damage that decodes is a stated assumption
+
+An overwritten ASF or AVI packet header, damage in the last packets of a recording, and overwritten JPEG data were listed as bugs. Each such file is, byte for byte,
+another valid file, so no further rule for a format can find it without refusing valid ones. Only a checksum of the source can, and `fetch(checksum_column=)` compares one.
+
+| Where the checksum is computed | Verdict |
+|---|---|
+| In the fetch executor | One process would hash every object of a worker, and it never sees the bytes of a large object or of `mode="file"` |
+| While the decoder reads | A decoder that samples reads only parts of a file, and the parts of a split recording run in different processes |
+| In a `map` stage of its own (chosen) | One implementation for bytes, files and all stores. It reads a file once more |
+
+A null value fails its input: skipping it would commit an unchecked object under an option that promises a check.
