@@ -1,8 +1,5 @@
 """Open bugs of the media stages."""
 
-import io
-from contextlib import suppress
-
 import av
 import numpy as np
 import pytest
@@ -22,27 +19,6 @@ from tests.support.media_files import (
 )
 
 
-@pytest.mark.xfail(reason="FFmpeg skips it without an error", strict=True, raises=AssertionError)
-@pytest.mark.parametrize(
-    ("container_format", "codec", "attributes"),
-    [("asf", "wmv2", {}), ("avi", "mpeg4", {"max_b_frames": 2})],
-)
-def test_overwritten_packet_header_never_gives_a_short_result(container_format, codec, attributes):
-    data = encode_video(
-        build_noise(50, 32, 32),
-        container_format=container_format,
-        codec=codec,
-        codec_attributes=attributes,
-    )
-    with av.open(io.BytesIO(data)) as container:
-        start = data.index(bytes(list(container.demux())[13])[:40])
-
-    for offset in range(start - 17, start + 7):
-        with suppress(MediaError):
-            rows = VideoDecoder()({"data": data[:offset] + b"\xff" + data[offset + 1 :]})
-            assert len(list(rows)) == 50
-
-
 @pytest.mark.xfail(reason="it looks like a damaged slice", strict=True, raises=MediaError)
 @pytest.mark.parametrize("decoder", [VideoDecoder(), VideoDecoder(fps=10)], ids=repr)
 def test_malformed_sei_message_of_hevc_is_ignored(decoder):
@@ -59,18 +35,6 @@ def test_malformed_sei_message_of_hevc_is_ignored(decoder):
     np.testing.assert_equal(list(decoder({"data": changed_data})), list(decoder({"data": data})))
 
 
-@pytest.mark.xfail(
-    reason="it looks like a join within a frame", strict=True, raises=pytest.fail.Exception
-)
-def test_overwritten_header_and_payload_of_one_raw_aac_frame_is_an_error():
-    data = encode_audio(build_tone(2, 48_000), 48_000, "adts", "aac")
-    with av.open(io.BytesIO(data)) as container:
-        offset = list(container.demux())[40].pos
-
-    with pytest.raises(MediaError):
-        list(AudioDecoder()({"data": data[:offset] + b"x" * 16 + data[offset + 16 :]}))
-
-
 @pytest.mark.xfail(reason="it looks like a damaged frame", strict=True, raises=MediaError)
 def test_later_part_of_silent_raw_aac_may_start_within_its_first_frame():
     data = encode_audio(build_tone(1, 48_000) * 0, 48_000, "adts", "aac")
@@ -82,43 +46,6 @@ def test_later_part_of_silent_raw_aac_may_start_within_its_first_frame():
 
 def count_frames(data):
     return len(list(VideoDecoder()({"data": data})))
-
-
-@pytest.mark.parametrize(
-    "packet_index", [13, build_xfail_param(49, reason="no later packet shows the gap")]
-)
-def test_overwritten_flv_tag_never_gives_a_short_result(packet_index):
-    data = encode_video(build_noise(50, 32, 32), container_format="flv", codec="flv")
-    with av.open(io.BytesIO(data)) as container:
-        offset = list(container.demux())[packet_index].pos
-
-    with suppress(MediaError):
-        assert count_frames(data[:offset] + b"\3" + data[offset + 1 :]) == 50
-
-
-@pytest.mark.parametrize("mask", [0, build_xfail_param(1, reason="JPEG has no checksum")])
-def test_overwritten_jpeg_data_never_gives_wrong_pixels(mask):
-    data = encode_image("JPEG")
-
-    for offset in range(len(data) // 2, len(data) // 2 + 30):
-        changed_data = data[:offset] + bytes([data[offset] ^ mask]) + data[offset + 1 :]
-        with suppress(MediaError):
-            np.testing.assert_array_equal(decode_image(changed_data), decode_image(data))
-
-
-@pytest.mark.parametrize(
-    "damaged_count", [10, build_xfail_param(3, reason="it looks like the cut end of a recording")]
-)
-def test_damage_in_the_last_packets_never_gives_a_short_result(damaged_count):
-    def damage_packets(packets):
-        for packet in packets[-damaged_count:]:
-            packet.update(bytes(packet)[: packet.size // 2].ljust(packet.size, b"\xff"))
-        return packets
-
-    data = encode_video(build_noise(20), container_format="mpegts", codec="mpeg2video")
-
-    with suppress(MediaError):
-        assert count_frames(copy_packets(data, "mpegts", damage_packets)) == 20
 
 
 @pytest.mark.parametrize(

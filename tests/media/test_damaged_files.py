@@ -1,6 +1,7 @@
 import functools
 import io
 import random
+from contextlib import suppress
 
 import av
 import numpy as np
@@ -9,7 +10,13 @@ import pytest
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.media.video import VideoDecoder
-from tests.support.media_files import build_noise, build_tone, encode_audio, encode_video
+from tests.support.media_files import (
+    build_noise,
+    build_tone,
+    copy_packets,
+    encode_audio,
+    encode_video,
+)
 
 FRAME_COUNT = 25
 SAMPLE_COUNT = 96_000
@@ -315,3 +322,25 @@ def test_tolerated_corruption_marks_the_rows_from_the_damage_on(name):
     assert len(marks) >= 17
     assert marks == sorted(marks)
     assert (marks[0], marks[-1]) == (False, True)
+
+
+def test_overwritten_flv_tag_never_gives_a_short_result():
+    data = encode_video(build_noise(50, 32, 32), container_format="flv", codec="flv")
+    with av.open(io.BytesIO(data)) as container:
+        offset = list(container.demux())[13].pos
+
+    with suppress(MediaError):
+        assert len(list(VideoDecoder()({"data": data[:offset] + b"\3" + data[offset + 1 :]}))) == 50
+
+
+def test_damage_in_the_last_ten_packets_never_gives_a_short_result():
+    def damage_packets(packets):
+        for packet in packets[-10:]:
+            packet.update(bytes(packet)[: packet.size // 2].ljust(packet.size, b"\xff"))
+        return packets
+
+    data = encode_video(build_noise(20), container_format="mpegts", codec="mpeg2video")
+
+    with suppress(MediaError):
+        rows = VideoDecoder()({"data": copy_packets(data, "mpegts", damage_packets)})
+        assert len(list(rows)) == 20
