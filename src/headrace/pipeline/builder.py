@@ -13,6 +13,7 @@ from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
+from headrace.pipeline.checksums import ChecksumVerifier
 from headrace.pipeline.file_storer import UPLOAD_TIMEOUT_S, FileStorer
 from headrace.pipeline.functions import StageFactory, open_row_file
 from headrace.pipeline.packaging import CodePackager, record_stage_effects
@@ -72,13 +73,18 @@ class Pipeline:
         return assign_stage_names(self.stages)
 
     def fetch(
-        self, mode: Literal["bytes", "file"] = "bytes", **options: Unpack[ExecutionOptions]
+        self,
+        mode: Literal["bytes", "file"] = "bytes",
+        checksum_column: str | None = None,
+        **options: Unpack[ExecutionOptions],
     ) -> Self:
         """Add "data", the object at the row's "uri".
 
         Args:
             mode: "bytes" downloads the whole object ahead of time. "file" gives a seekable file
                 that reads on demand, for objects that may exceed a worker's memory budget.
+            checksum_column: A column of "sha256:HEX" or "md5:HEX". A further stage reads each whole
+                object, and an input whose object has another checksum gets an error entry.
         """
         if mode == "bytes":
             stage = build_stage("fetch", None, options, default_name="fetch")
@@ -88,7 +94,12 @@ class Pipeline:
             raise ConfigurationError(f"fetch() needs mode='bytes' or mode='file', not {mode!r}")
         # An earlier stage may compute the URI.
         source = self.source if self.stages else require_uri_column(self.source)
-        return replace(self, source=source)._add_stage(stage)
+        pipeline = replace(self, source=source)._add_stage(stage)
+        if checksum_column is None:
+            return pipeline
+        verifier, timeout = ChecksumVerifier(checksum_column), {"timeout_s": stage.timeout_s}
+        stage = build_stage("map", verifier, timeout, default_name="verify_checksum")
+        return pipeline._add_stage(stage)
 
     def map(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
         """Replace each row with the dict `fn(row)`. `fn` may be an `async def`."""
@@ -166,6 +177,7 @@ class Pipeline:
         end_column: str | None = None,
         crop: Literal["center"] | None = None,
         tolerate_damage: bool = False,
+        trust_index: bool = False,
         **options: Unpack[ExecutionOptions],
     ) -> Self:
         """Replace "data" with a row per frame: "frame" (RGB uint8), "frame_index", "timestamp_s".
@@ -178,6 +190,8 @@ class Pipeline:
             start_column, end_column: Columns with seconds. Keep `start <= timestamp_s < end`.
             crop: "center" crops to the aspect ratio of `size` instead of stretching.
             tolerate_damage: Keep what a player would show of a damaged file, and add "is_damaged".
+            trust_index: Read nothing of an MP4 file but its index and the GOPs that are decoded. A
+                file that was joined from several encodes can then give wrong rows.
         """
         decoder = VideoDecoder(
             fps,
@@ -188,6 +202,7 @@ class Pipeline:
             end_column=end_column,
             crop=crop,
             tolerate_damage=tolerate_damage,
+            trust_index=trust_index,
         )
         stage = build_stage("flat_map", decoder, options, default_name="decode_video")
         return self._add_stage(stage)
@@ -481,6 +496,8 @@ class Pipeline:
 
     def _has_stream_decoder(self, index: int) -> bool:
         factory = self.stages[index].factory if index < len(self.stages) else None
+        if factory is not None and isinstance(factory.fn, ChecksumVerifier):
+            return self._has_stream_decoder(index + 1)
         return factory is not None and isinstance(factory.fn, VideoDecoder | AudioDecoder)
 
     def _add_stage(self, stage: Stage) -> Self:
