@@ -23,7 +23,7 @@ _DATA_LIBRARIES = ("numpy", "pandas", "polars", "pyarrow", "scipy", "PIL")
 # What annotations, abstract classes and named tuples add to a class.
 _GENERATED_MEMBERS = ("__annotate_func__", "_abc_impl", "_asdict", "_make", "_replace")
 # Where dataclasses, pydantic and attrs keep the defaults of fields.
-_FIELD_TABLES = ("__dataclass_fields__", "__pydantic_fields__", "__attrs_attrs__")
+FIELD_TABLES = ("__dataclass_fields__", "__pydantic_fields__", "__attrs_attrs__")
 
 
 def describe_object(value: Any, *, include_internals: bool) -> list[Any]:
@@ -84,9 +84,8 @@ def describe_reduction(value: Any, *, include_internals: bool) -> list[Any]:
 def describe_class(cls: type) -> dict[str, Any]:
     """Return the attributes that the user defined in `cls`, and not those generated for it."""
     attributes = {name: value for name, value in vars(cls).items() if _is_user_member(name, value)}
-    for table_name in _FIELD_TABLES:
-        if table := vars(cls).get(table_name):
-            fields = table if isinstance(table, dict) else {field.name: field for field in table}
+    for table_name in FIELD_TABLES:
+        if fields := list_fields(vars(cls).get(table_name)):
             attributes[table_name] = [
                 (name, ... if default is dataclasses.MISSING else default)
                 for name, field in fields.items()
@@ -95,6 +94,11 @@ def describe_class(cls: type) -> dict[str, Any]:
     if issubclass(cls, enum.Enum):
         attributes["__members__"] = list(cls.__members__)
     return attributes
+
+
+def list_fields(table: Any) -> dict[str, Any]:
+    """Return the fields in one of `FIELD_TABLES`, or in None, by their names."""
+    return table if isinstance(table, dict) else {field.name: field for field in table or ()}
 
 
 def get_engine_options(value: object) -> dict[str, Any] | None:

@@ -5,6 +5,7 @@ names it, and `volatile_values` omits it without changing another part.
 """
 
 import ast
+import dataclasses
 import enum
 import functools
 import inspect
@@ -20,15 +21,17 @@ from headrace.pipeline.bytecode import list_imports, list_names, list_reads
 from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.hashing import SCALAR_TYPES
-from headrace.pipeline.imported_objects import MAX_MEMBER_COUNT
+from headrace.pipeline.imported_objects import MAX_MEMBER_COUNT, get_members
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
 from headrace.pipeline.module_state import has_settings
 from headrace.pipeline.name_uses import NameUses, find_uses
 from headrace.pipeline.object_state import (
+    FIELD_TABLES,
     describe_class,
     describe_object,
     describe_reduction,
     get_library_name,
+    list_fields,
 )
 from headrace.pipeline.process_values import describe_seed, reduce_generator
 from headrace.pipeline.source_file import (
@@ -42,6 +45,9 @@ from headrace.protocol.fingerprint_parts import ORDER_PREFIX, get_variable_name,
 
 # What a library's objects hold that differs in each process. A gap here can only refuse a job.
 _PROCESS_ATTRIBUTES = {"transformers": ("_original_object_hash",)}
+# Beyond these limits, a member counts in the part of the value that holds it.
+_MAX_MEMBER_DEPTH, _MAX_KEY_COUNT = 2, 64
+_TABLE_TYPES = (dict, defaultdict, Counter)
 _UNKNOWN_USES = NameUses()
 _PLAIN_TYPES = (bool, int, float, str, bytes, tuple, list, set, frozenset, dict)
 
@@ -77,6 +83,7 @@ class _StateWalker(ProgramHasher):
         self._volatile_names = volatile_names
         self._pending: deque[_Entry] = deque()
         self._entry = _Entry("", None)
+        self._lookup_table: object = None
         # The values of each part, as their owner's id and their use. Owners are kept alive.
         self._indexes: dict[str, dict[tuple[int, bool], int]] = defaultdict(dict)
         self._owners: list[object] = []
@@ -121,7 +128,24 @@ class _StateWalker(ProgramHasher):
         while self._pending:
             self._entry = entry = self._pending.popleft()
             self._record_process_value(entry.part, entry.value)
-            self.hash_value(entry.part, entry.value)
+            is_table = type(entry.value) in _TABLE_TYPES
+            self.hash_value(entry.part, self._describe_table() if is_table else entry.value)
+
+    def _describe_table(self) -> list[object]:
+        """Describe the dict of the current entry by a copy, as its order may count in another."""
+        original, label = self._entry.value, self._get_member_prefix()
+        table = dict(original)
+        is_small = label and len(table) <= _MAX_KEY_COUNT
+        if is_small and all(type(key) is str and key.isidentifier() for key in table):
+            for key in sorted(table):
+                table[key] = self._add_value(f"{label}[{key!r}]", original, table[key])
+        self._lookup_table = table if self._entry.is_lookup_table else None
+        return [type(original), getattr(original, "default_factory", None), table]
+
+    def _get_member_prefix(self) -> str:
+        """Return the label of the current entry, or "" if its members are too deep for parts."""
+        label = "self" if self._entry.part == "code" else get_variable_name(self._entry.part) or ""
+        return label if label.count(".") + label.count("[") < _MAX_MEMBER_DEPTH else ""
 
     def _add_value(
         self,
@@ -152,12 +176,10 @@ class _StateWalker(ProgramHasher):
         is_code = isinstance(value, type | FunctionType) and value.__name__ == label
         is_code = is_code and not is_library_module(value.__module__)
         part = f"code of {label}" if is_code else f"{category} {label}"
-        is_lookup_table = type(value) in (dict, defaultdict, Counter) and uses.is_lookup_table(name)
+        is_lookup_table = type(value) in _TABLE_TYPES and uses.is_lookup_table(name)
         if (key := (id(owner), is_lookup_table)) not in (indexes := self._indexes[part]):
             indexes[key] = len(indexes)
             self._owners.append(owner)
-            if is_lookup_table:  # The order of the original may count in another entry.
-                value = [type(value), getattr(value, "default_factory", None), dict(value)]
             entry = _Entry(part, value, self._get_module_name(owner), is_lookup_table)
             if is_code:  # It may show a root directory, to which the paths in values are relative.
                 self._pending.appendleft(entry)
@@ -201,8 +223,7 @@ class _StateWalker(ProgramHasher):
 
     def _list_children(self, value: Any, *, is_sorted: bool) -> list[Any]:
         children = super()._list_children(value, is_sorted=is_sorted)
-        is_lookup_table = self._entry.is_lookup_table and value is self._entry.value[2]
-        if type(value) is dict and len(value) > 1 and is_sorted and not is_lookup_table:
+        if type(value) is dict and len(value) > 1 and is_sorted and value is not self._lookup_table:
             indexes = {id(key): index for index, key in enumerate(value)}
             order = [indexes[id(key)] for key in children[1 : 1 + len(value)]]
             self.hash_value(f"{ORDER_PREFIX}{self._entry.part}", tuple(order))
@@ -259,42 +280,55 @@ class _StateWalker(ProgramHasher):
             # Its state cannot be read or sent, so each executor runs the code that creates it.
             sources = compute_source_digests([self._entry.module_name], is_portable=True)
             return [cls, getattr(value, "__wrapped__", None) if is_wrapper else None, sources]
-        ignored_names = _PROCESS_ATTRIBUTES.get(library, ())
+        if (
+            isinstance(value, tuple)
+            and hasattr(value, "_asdict")
+            and not hasattr(value, "__dict__")
+        ):
+            return [cls, self._describe_attributes(value, value._asdict())]
+        if dataclasses.is_dataclass(value) and not hasattr(value, "__dict__"):
+            return [cls, self._describe_attributes(value, get_members(value))]
         for index, item in enumerate(description):
             if is_instance_state(item, value):
-                attributes = {key: item[key] for key in item if key not in ignored_names}
-                description[index] = self._describe_attributes(value, attributes)
+                description[index] = self._describe_attributes(value, item)
+            elif type(item) is dict and is_instance_state(state := item.get("__dict__"), value):
+                description[index] = item | {"__dict__": self._describe_attributes(value, state)}
         return description
 
-    def _describe_attributes(self, value: object, attributes: dict[str, Any]) -> object:
-        """Give a part to each attribute of a user's object that is the stage or in a variable."""
-        part, root = self._entry.part, self._entry.value
-        label = "self" if part == "code" else get_variable_name(part) or ""
-        libraries = {
-            get_library_name(b.__module__) for b in type(value).__mro__ if is_library_class(b)
-        }
+    def _describe_attributes(self, value: object, attributes: Any) -> object:
+        """Give a part to each attribute of a user's object that is the current entry's value."""
+        root, cls = self._entry.value, type(value)
+        ignored_names = _PROCESS_ATTRIBUTES.get(get_library_name(cls.__module__), ())
+        attributes = {name: attributes[name] for name in attributes if name not in ignored_names}
         if (
             value is not (root.__self__ if type(root) is MethodType else root)
-            or not label.isidentifier()
+            or not (label := self._get_member_prefix())
             or len(attributes) > MAX_MEMBER_COUNT
-            or (is_library_class(type(value)) and not _is_namespace(value))
-            or not libraries <= sys.stdlib_module_names
+            or (is_library_class(cls) and not _is_namespace(value))
+            or any(get_library_name(base.__module__) == "torch" for base in cls.__mro__)
         ):
             return attributes
         labels = {name: f"{label}.{name}" for name in attributes}
-        order = [
-            n for n in attributes if not is_volatile(f"value {labels[n]}", self._volatile_names)
-        ]
+        order = [n for n in labels if not is_volatile(f"value {labels[n]}", self._volatile_names)]
         description = self._add_value(f"{label}.__dict__", value, order)
         for name in sorted(attributes, key=str):
             description += self._add_value(labels[name], value, attributes[name])
         return description
 
     def _describe_class(self, cls: type) -> list[Any]:
-        description = ["class", cls.__name__, cls.__bases__, type(cls)]
-        # pydantic and attrs convert and validate values as their fields declare.
-        fields = vars(cls).get("__pydantic_fields__") or vars(cls).get("__attrs_attrs__")
-        members = describe_class(cls) | {"__fields__": fields}
+        description, members = (
+            ["class", cls.__name__, cls.__bases__, type(cls)],
+            describe_class(cls),
+        )
+        for table_name in FIELD_TABLES:
+            members.pop(table_name, None)
+            for name, field in list_fields(table := vars(cls).get(table_name)).items():
+                # The fields of pydantic and attrs also say how to convert and validate a value.
+                if isinstance(field, dataclasses.Field):
+                    is_missing = field.default is dataclasses.MISSING
+                    field = field.default_factory if is_missing else field.default
+                    field = ... if field is dataclasses.MISSING else field
+                description += [name, *self._add_value(f"{cls.__name__}.{name}", table, field)]
         for name, member in sorted(members.items()):
             is_data = not (name.startswith("__") or hasattr(type(member), "__get__"))
             if is_data and not isinstance(member, enum.Enum if issubclass(cls, enum.Enum) else ()):

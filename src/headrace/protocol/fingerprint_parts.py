@@ -11,7 +11,7 @@ VOLATILE_PREFIX = "volatile "
 ORDER_PREFIX = "order of "
 # The earlier releases list different ones of these for the same code.
 _OPTIONAL_PREFIXES = ("value ", "names in ", "structure of ", ORDER_PREFIX)
-_VARIABLE_PATTERN = re.compile(rf"(?:{ORDER_PREFIX})?(?:value|argument) (.+)")
+_VARIABLE_PATTERN = re.compile(r"(?:value|argument) (.+)")
 
 
 def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
@@ -38,17 +38,21 @@ def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
         if set(old.get(part, "").split()).isdisjoint(new.get(part, "").split())
         and not is_volatile(part, volatile_names)
     }
-    return sorted(changed_parts - {f"{ORDER_PREFIX}{part}" for part in changed_parts})
+    # A value that has changed as a whole stands for its members and its order.
+    paths = filter(None, map(get_variable_name, changed_parts))
+    prefixes = tuple(f"value {path}{separator}" for path in paths for separator in ".[")
+    changed_parts -= {f"{ORDER_PREFIX}{part}" for part in changed_parts}
+    return sorted(p for p in changed_parts if not p.removeprefix(ORDER_PREFIX).startswith(prefixes))
 
 
 def get_variable_name(part: str) -> str | None:
-    """Return the entry of `volatile_values` that omits `part`, or None if `part` is code."""
+    """Return the entry of `volatile_values` for `part`, or None if `part` is no value."""
     return match[1] if (match := _VARIABLE_PATTERN.fullmatch(part)) else None
 
 
 def is_volatile(part: str, volatile_names: Iterable[str]) -> bool:
     """Return whether the path of `part`, such as `args.limit`, contains one of the names."""
-    path = get_variable_name(part)
+    path = get_variable_name(part.removeprefix(ORDER_PREFIX))
     return path is not None and any(_normalize(name) in _normalize(path) for name in volatile_names)
 
 
