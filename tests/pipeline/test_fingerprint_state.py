@@ -11,7 +11,7 @@ from deltalake import DeltaTable
 import headrace as hr
 from headrace.protocol.fingerprint_parts import list_changed_parts
 
-IMPORTS = "import argparse, configparser, functools, json, random, struct, types\n"
+IMPORTS = "import argparse, configparser, dataclasses, functools, json, random, types, typing\n"
 IMPORTS += "import numpy as np\noptions = {}\n"
 # Each program defines `stage`, whose output depends on VALUE, and has the part that then differs.
 PROGRAMS = {
@@ -30,7 +30,7 @@ PROGRAMS = {
         fill_defaults(THRESHOLDS)
         def stage(row): return THRESHOLDS.setdefault(row, 5)
         """,
-        "value THRESHOLDS",
+        "value THRESHOLDS['fox']",
     ),
     "object_of_the_standard_library": (
         """
@@ -138,6 +138,7 @@ def compute_parts(stage, volatile_values=(), **options):
 
 
 def compute_program_parts(directory, source, value, volatile_values=()):
+    directory.mkdir(exist_ok=True)
     path = directory / f"program_{value}.py"
     path.write_text(IMPORTS + textwrap.dedent(source).replace("VALUE", str(value)))
     program = runpy.run_path(str(path))
@@ -193,6 +194,38 @@ def test_volatile_name_omits_no_other_value():
     assert list_changed_parts(first, build_parts("b", -1, "x")) == ["argument suffix"]
 
 
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "config = dict(run_id=RUN_ID, scale=SCALE)",
+        "config = {'model': dict(run_id=RUN_ID, scale=SCALE)}",
+        "config = {'model': argparse.Namespace(run_id=RUN_ID, scale=SCALE)}",
+        "@dataclasses.dataclass\nclass Config:\n FIELDS",
+        "@dataclasses.dataclass(frozen=True, slots=True)\nclass Config:\n FIELDS",
+        "class Config(typing.NamedTuple):\n FIELDS",
+        "import pydantic\nclass Config(pydantic.BaseModel):\n FIELDS",
+    ],
+)
+def test_volatile_member_omits_no_other_member(tmp_path, definition):
+    if "pydantic" in definition:
+        pytest.importorskip("pydantic")
+    source = definition.replace(
+        "FIELDS", "run_id: str = RUN_ID\n scale: int = SCALE\nconfig = Config()"
+    )
+    source += "\nstage, options = lambda row, config: config, {'fn_args': [config]}"
+
+    def build_parts(run_id, scale, names):
+        text = source.replace("RUN_ID", repr(run_id)).replace("SCALE", "VALUE")
+        return compute_program_parts(tmp_path / run_id, text, scale, names)
+
+    stored = build_parts("a", -1, [])
+
+    assert list_changed_parts(stored, build_parts("b", -1, ["run_id"])) == []
+    changes = list_changed_parts(stored, build_parts("c", -2, ["run_id"]))
+    assert changes
+    assert all("scale" in part for part in changes)
+
+
 @pytest.mark.parametrize("names", ["RUN_ID", [""], ["RUN_*"], [1], None])
 def test_invalid_volatile_values_are_refused(names):
     with pytest.raises(hr.ConfigurationError, match="volatile_values must be a list of names"):
@@ -243,7 +276,7 @@ def test_module_that_take_imports_and_fills_changes_nothing_until_the_script_doe
     hr.from_items([1]).map(import_model).map(lambda row: row).take(1)
 
     assert list_changed_parts(original, compute_parts(import_model)) == []
-    sys.modules["local_model"].MODEL = {"x": 2}
+    sys.modules["local_model"].MODEL = {"y": 2}
     assert list_changed_parts(original, compute_parts(import_model)) == ["value MODEL"]
 
 

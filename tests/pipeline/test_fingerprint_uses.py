@@ -78,12 +78,12 @@ def test_order_of_a_dict_counts_unless_the_code_only_looks_up_keys(
     assert changes == ["order of value TOTALS"] * is_counted
 
 
-@pytest.mark.parametrize("key", ["a", ("a", 1)])
-def test_order_of_a_nested_dict_that_a_callee_returns_counts(list_changes, key):
+@pytest.mark.parametrize(("key", "path"), [("a", "TOTALS['a']"), (("a", 1), "TOTALS")])
+def test_order_of_a_nested_dict_that_a_callee_returns_counts(list_changes, key, path):
     source = f"{HELPERS}def run_stage(row): return list(get_total(TOTALS, row))\n"
     values = [{key: dict.fromkeys(keys, 1), "b": 1} for keys in ("xy", "yx")]
 
-    assert list_changes(source, "TOTALS", values) == ["order of value TOTALS"]
+    assert list_changes(source, "TOTALS", values) == [f"order of value {path}"]
 
 
 @pytest.mark.parametrize(
@@ -114,4 +114,5 @@ def test_variable_counts_if_a_computed_name_can_reach_it(list_changes, expressio
 
 def test_refusal_for_the_order_of_a_dict_advises_sorting():
     assert "dict(sorted(" in str(build_refusal(["stage 'a' differs in order of value TOTALS"]))
+    assert "volatile_values" not in str(build_refusal(["stage 'a' differs in order of value A"]))
     assert "dict(sorted(" not in str(build_refusal(["stage 'a' differs in value TOTALS"]))
