@@ -4,6 +4,7 @@ import importlib
 import runpy
 import sys
 import textwrap
+from pathlib import Path
 
 import pytest
 from deltalake import DeltaTable
@@ -278,6 +279,21 @@ def test_module_that_take_imports_and_fills_changes_nothing_until_the_script_doe
     assert list_changed_parts(original, compute_parts(import_model)) == []
     sys.modules["local_model"].MODEL = {"y": 2}
     assert list_changed_parts(original, compute_parts(import_model)) == ["value MODEL"]
+
+
+def test_named_paths_come_from_the_code_the_values_and_the_imported_modules(write_module):
+    write_module("local_model", "import local_scale\nPATHS = '/usr/a', local_scale.PATH")
+    write_module("local_scale", "PATH = None")
+    importlib.import_module("local_scale").PATH = "/usr/b"
+    paths = [Path("/usr/c"), "relative"]
+
+    def stage(row, path):
+        return import_model(row), paths, "/usr/d"
+
+    rows = hr.from_items([1]).map(stage, fn_args=["/usr/e"])
+    spec = rows.write_delta("table").build_job_spec().stages[0]
+
+    assert spec.named_paths == tuple(f"/usr/{name}" for name in "abcde")
 
 
 def test_lambda_inside_another_counts_without_the_outer_one(tmp_path):

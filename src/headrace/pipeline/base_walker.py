@@ -88,6 +88,8 @@ class ProgramHasher(GraphHasher):
 class BaseWalker(ProgramHasher):
     def __init__(self, root_directories: Iterable[str], *, is_item: bool = False) -> None:
         super().__init__(root_directories)
+        # The absolute paths in the code and the values, but not inside the objects of a library.
+        self.paths: set[str] = set()
         self._is_item = is_item
         self._values: deque[tuple[str, object]] = deque()
         self._variables: list[tuple[str, object]] = []
@@ -116,6 +118,12 @@ class BaseWalker(ProgramHasher):
                     self.add_value(f"value {name}", value)
         digests = self.get_digests()
         return digests | {p: f"{digests[p]} {masked}" for p, masked in self._masked_digests.items()}
+
+    def _describe_scalar(self, value: object) -> object:
+        if type(value) is str and value.startswith(os.sep):
+            self.paths.add(value)
+            return super()._describe_scalar(value)
+        return value
 
     def _create_hasher(self) -> Self:
         return type(self)(self._root_directories, is_item=self._is_item)

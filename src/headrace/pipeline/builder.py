@@ -336,7 +336,7 @@ class Pipeline:
             on_change: Overrides the option of `write_delta`.
         """
         # It imports numpy, which a client that only watches jobs does not need.
-        from headrace.pipeline.fingerprint import compute_fingerprint
+        from headrace.pipeline.fingerprint import add_fingerprint
 
         if self.table_uri is None:
             raise ConfigurationError("the pipeline has no output: end it with .write_delta(uri)")
@@ -347,8 +347,7 @@ class Pipeline:
         stage_specs = pinned._build_stage_specs(packager.pickle_stage)
         stage_specs = [
             structs.replace(
-                spec,
-                fingerprint=compute_fingerprint(stage, self.volatile_values),
+                add_fingerprint(spec, stage, self.volatile_values),
                 torch_state=_read_torch_state(stage),
                 needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
             )

@@ -2,21 +2,28 @@
 
 import contextlib
 import hashlib
+import heapq
+import os
 from collections.abc import Collection, Iterable, Iterator
+
+from msgspec.structs import replace
 
 from headrace.pipeline.base_walker import BaseWalker
 from headrace.pipeline.hashing import DIGEST_CHARACTERS
 from headrace.pipeline.object_state import get_engine_options
 from headrace.pipeline.stage import Stage
-from headrace.pipeline.state_walker import PartKey, compute_state_digests
+from headrace.pipeline.state_walker import PartKey, compute_state
 from headrace.protocol.fingerprint_parts import STATE_PREFIX, VOLATILE_PREFIX
+from headrace.protocol.messages.job import StageSpec
 
+# A stage with more paths holds a table of them, and the shortest are its directories.
+_MAX_PATH_COUNT = 1000
 # For each part that a stage has changed in this process: its digests afterwards and before.
 _stage_effects: dict[PartKey, tuple[str, str | None]] = {}
 
 
-def compute_fingerprint(stage: Stage, volatile_names: Collection[str] = ()) -> dict[str, str]:
-    """Return a digest of each part of `stage`, by the name that users see for the part."""
+def add_fingerprint(spec: StageSpec, stage: Stage, volatile_names: Collection[str]) -> StageSpec:
+    """Return `spec` with the `fingerprint` and the `named_paths` of `stage`."""
     walker, factory = BaseWalker(stage.root_directories), stage.factory
     walker.add_value("kind", stage.method_name)
     if factory is not None:
@@ -27,11 +34,13 @@ def compute_fingerprint(stage: Stage, volatile_names: Collection[str] = ()) -> d
         for name in ("args", "kwargs", "constructor_args", "constructor_kwargs"):
             if arguments := getattr(factory, name):
                 walker.add_value(f"fn_{name}", arguments)
-    parts = walker.compute_digests()
-    if state := _undo_stage_effects(compute_state_digests(stage, volatile_names)):
-        parts |= {f"{STATE_PREFIX}{key.part}": digest for key, digest in state.items()}
+    parts, state = walker.compute_digests(), compute_state(stage, volatile_names)
+    if digests := _undo_stage_effects(state.digests):
+        parts |= {f"{STATE_PREFIX}{key.part}": digest for key, digest in digests.items()}
         parts |= {f"{VOLATILE_PREFIX}{name}": "" for name in volatile_names}
-    return parts
+    paths = sorted(walker.paths.union(filter(os.path.isabs, state.texts)))
+    named_paths = tuple(heapq.nsmallest(_MAX_PATH_COUNT, paths, key=len))
+    return replace(spec, fingerprint=parts, named_paths=named_paths)
 
 
 def compute_digest(value: object) -> str:
@@ -48,13 +57,13 @@ def compute_digest(value: object) -> str:
 @contextlib.contextmanager
 def ignore_stage_effects(stages: Iterable[Stage]) -> Iterator[None]:
     """Keep what `stages` do in this block out of later fingerprints, as it is not sent either."""
-    originals = [(stage, _undo_stage_effects(compute_state_digests(stage))) for stage in stages]
+    originals = [(stage, _undo_stage_effects(compute_state(stage).digests)) for stage in stages]
     try:
         yield
     finally:
         for stage, digests in originals:
             old_digests = {key.part: digest for key, digest in digests.items()}
-            for key, digest in compute_state_digests(stage).items():
+            for key, digest in compute_state(stage).digests.items():
                 if digest != old_digests.get(key.part):
                     _stage_effects[key] = (digest, old_digests.get(key.part))
 

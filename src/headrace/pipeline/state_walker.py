@@ -13,6 +13,7 @@ import site
 import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterable
+from pathlib import PurePath
 from types import FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
@@ -67,10 +68,16 @@ class _Entry(NamedTuple):
     is_lookup_table: bool = False
 
 
-def compute_state_digests(stage: Stage, volatile_names: Collection[str] = ()) -> dict[PartKey, str]:
-    """Return the digest of each part of `stage`, or none if it is built in."""
+class StageState(NamedTuple):
+    digests: dict[PartKey, str]
+    # The values of parts that are text or a path, and the constants of modules that code imports.
+    texts: set[str]
+
+
+def compute_state(stage: Stage, volatile_names: Collection[str] = ()) -> StageState:
+    """Return the state of `stage`, which is empty if it is built in."""
     if stage.factory is None or stage.is_built_in:
-        return {}
+        return StageState({}, set())
     # Tokenizers and sessions hold the paths of their files, which depend on the machine.
     hub_directory = getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", "")
     roots = filter(None, [*stage.root_directories, *site.getsitepackages(), hub_directory])
@@ -90,8 +97,9 @@ class _StateWalker(ProgramHasher):
         # The user's functions and classes, and the names that their code contains.
         self._definitions: list[Any] = []
         self._names: set[str] = set()
+        self._texts: set[str] = set()
 
-    def walk_stage(self, kind: str, factory: StageFactory) -> dict[PartKey, str]:
+    def walk_stage(self, kind: str, factory: StageFactory) -> StageState:
         self.hash_value("kind", kind)
         self._pending.append(_Entry("code", fn := factory.fn))
         calls: list[tuple[str, Any, int, Any, Any]] = [
@@ -122,12 +130,14 @@ class _StateWalker(ProgramHasher):
         for part, digest in self.get_digests().items():
             owner_ids = [key[0] for key in self._indexes[part.removeprefix(ORDER_PREFIX)]]
             digests[PartKey(part, tuple(owner_ids or [id(fn)]))] = digest
-        return digests
+        return StageState(digests, self._texts | self._names)
 
     def _hash_pending_entries(self) -> None:
         while self._pending:
             self._entry = entry = self._pending.popleft()
             self._record_process_value(entry.part, entry.value)
+            if isinstance(entry.value, str | PurePath):
+                self._texts.add(str(entry.value))
             is_table = type(entry.value) in _TABLE_TYPES
             self.hash_value(entry.part, self._describe_table() if is_table else entry.value)
 
@@ -385,6 +395,7 @@ class _StateWalker(ProgramHasher):
         # A module that the client has not imported may read those that it has.
         for source, source_package in read_imported_files(imported_names, sys.modules):
             description += self._add_imports(source.tree, source_package)
+            self._texts |= list_names(source.code)
         return description
 
     def _add_imports(self, root: ast.AST, package: str) -> list[object]:
