@@ -9,11 +9,12 @@ Against a mock of such a service, `read_files("s3://media/clips/2027-*.mp4")` su
 
 | Use of the order | Effect on an unsorted service | Now |
 |---|---|---|
-| A glob continued after its first page with an offset, until the first key without its prefix | Lost inputs | Follows the continuation token, unless two pages together were sorted |
+| A glob continued after its first page with an offset, until the first key without its prefix | Lost inputs | Follows the continuation token |
 | The log's last listed checkpoint was its newest, and `_is_head` compared lists | A table did not open; reloads | `TableStore` sorts every listing |
 | An offset for the log, the epochs' directories and the terms of `--state` | Hidden log entries and terms | Sent only once the bucket has listed 32 keys in order. Until then the client filters |
-| The listing after an irregular key continued at the last key | Lost inputs | Starts again unless it was sorted |
+| The listing after an irregular key continued at the last key | Lost inputs | Is resumed like a restarted listing |
 | A restarted listing skipped to the last key | Lost inputs if the order had changed | Skips only if both listings were sorted or had the same keys |
+| `deltalake` listed the log to write a checkpoint | No checkpoint, and `vacuum` failed after a deletion | It gets a local copy of the log, and Headrace deletes the expired entries |
 | The next key shows whether a non-empty object is a directory marker | An error entry for the marker, and no lost input | Unchanged |
 
 ## Options
@@ -22,11 +23,11 @@ Against a mock of such a service, `read_files("s3://media/clips/2027-*.mp4")` su
 |---|---|
 | Sort the first page's result, or the log's | Passes both cases, but an offset still hides keys where it is a position |
 | Never send an offset | Right, but each commit would list an hour of the log, and each job all data files |
-| Always follow the token of a glob | Right, but each such page needs new credentials and a connection: 40,000 of them for 40 million clips |
+| **Always follow the token of a glob (chosen for inputs)** | Right on any service. Each page needs a new client: 10,000 keys on local MinIO took 0.43 to 0.51 s instead of 0.31 to 0.32. Temporary credentials add a request per page |
 | A probe that writes keys | Readers may not write |
-| **Send an offset only after the bucket has shown its order (chosen)** | No extra request for a directory below 32 keys, and one per process and bucket above. A hash order passes with a probability of 1 / 32! |
+| **Send an offset only after the bucket has shown its order (chosen for tables)** | No extra request for a directory below 32 keys, and one per process and bucket above. A hash order passes with a probability of 1 / 32! |
 
-A wrong first guess was that one sorted page is enough for a glob. A gateway can sort each page of an unsorted listing, so the glob compares two pages.
-The offsets of a table still trust such a gateway. `deltalake` lists on its own for `read_delta` and for checkpoints.
+Two wrong guesses: that one sorted page lets a glob continue by offset, and then that two do. A gateway can sort each page, and an independent test lost 45 of 89 inputs on a mock
+that sorts each directory but not the directories. No sample proves an order, so inputs now depend on none. The offsets of a table still trust 32 ascending keys. `deltalake` lists on its own for `read_delta`.
 
 Tests: `tests/storage/test_listing_order.py`.

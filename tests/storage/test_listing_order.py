@@ -1,6 +1,7 @@
 """No result depends on the order in which an S3 service lists its keys."""
 
 import hashlib
+import os
 from urllib.parse import parse_qsl, quote
 
 import pytest
@@ -29,6 +30,12 @@ def select_by_hash(keys, start_after):
     """The offset is a position in the order of the hashes."""
     first_hash = start_after and compute_hash(start_after)
     return sorted((key for key in keys if compute_hash(key) > first_hash), key=compute_hash)
+
+
+def select_by_directory(keys, start_after):
+    """Each directory is sorted, and the directories are in reverse order."""
+    keys = sorted(sorted(keys), key=os.path.dirname, reverse=True)
+    return keys[keys.index(start_after) + 1 :] if start_after else keys
 
 
 @pytest.fixture
@@ -80,6 +87,13 @@ def test_glob_with_a_name_prefix_finds_every_key(serve_keys, select_keys, order_
     uris = list_files("s3://clips/a/2026-*")
 
     assert sorted(uris) == [f"s3://clips/a/2026-{index:04}" for index in range(2500)]
+
+
+def test_glob_finds_every_key_if_only_each_directory_is_sorted(serve_keys):
+    keys = [f"{name}/{index:04}" for name in ("w1", "w2", "w3x") for index in range(2500)]
+    serve_keys([*keys, "w20-other", "x/other"], select_by_directory)
+
+    assert sorted(list_files("s3://clips/w*/*")) == [f"s3://clips/{key}" for key in keys]
 
 
 @all_orders

@@ -20,6 +20,7 @@ class FaultProxy:
         ignores_conditions: Report success for a put-if-absent to an existing object.
         on_forward: Called with the method, the path and "before" or "after" around each forwarded
             request. If it returns True, the connection is closed at that point.
+        rewrite_body: Returns the body of a forwarded response, with its length unchanged.
         fault_counts: How many requests were "throttled" or "dropped", or had a "lost_reply".
         requests: The method and path of every request received.
     """
@@ -31,6 +32,7 @@ class FaultProxy:
         self.is_full = False
         self.ignores_conditions = False
         self.on_forward = lambda method, path, phase: False
+        self.rewrite_body = lambda body: body
         self.fault_counts = Counter()
         self.requests = []
         self._upstream_address = upstream_endpoint.removeprefix("http://")
@@ -86,7 +88,7 @@ class FaultProxy:
             return
         headers = {name.title(): value for name, value in response.getheaders()}
         headers.pop("Transfer-Encoding", None)
-        request.send_body(response_body, response.status, headers)
+        request.send_body(self.rewrite_body(response_body), response.status, headers)
 
     def _consume_lost_reply(self, path):
         with self._lock:

@@ -1,6 +1,7 @@
 """`vacuum_table` deletes the log entries whose statistics can hold values of deleted inputs."""
 
 import os
+import re
 import time
 
 import polars
@@ -9,6 +10,8 @@ import pytest
 from deltalake import DeltaTable
 
 from headrace.table.commit.deletion import delete_inputs
+from headrace.table.delta.delta_log import DeltaLog
+from headrace.table.delta.table_store import TableStore
 from headrace.table.maintenance.compaction import compact_table
 from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.maintenance.verification import verify_table
@@ -122,3 +125,24 @@ def test_files_that_other_programs_derive_from_the_log_lose_a_deleted_value(
 
     assert not [path for path in table_path.glob("_delta_log/*") if b"confid" in path.read_bytes()]
     assert polars.read_delta(str(table_path))["caption"].to_list() == ["public"]
+
+
+def test_vacuum_checkpoints_a_table_whose_store_lists_in_reverse(tmp_path, s3_uri, fault_proxy):
+    def reverse_listing(body):
+        entries = re.findall(rb"<Contents>.*?</Contents>", body, re.DOTALL)
+        return body.replace(b"".join(entries), b"".join(entries[::-1])) if entries else body
+
+    fault_proxy.rewrite_body = reverse_listing
+    table_uri = f"{s3_uri}/table"
+    run_job(tmp_path, dict.fromkeys("abc", TWO_ROWS))
+    for info in (local_store := TableStore(str(tmp_path))).list_objects(""):
+        TableStore(table_uri).put(info.path, local_store.read(info.path))
+
+    for input_id in "ab":
+        delete_inputs(table_uri, [input_id])
+        vacuum_table(table_uri, retention_hours=0)
+
+    listing = DeltaLog(TableStore(table_uri)).list_files(0)
+    assert listing.entry_versions[0] == listing.checkpoint_version > 0
+    report = verify_table(table_uri)
+    assert (report.violations, report.totals.committed_count) == ({}, 1)

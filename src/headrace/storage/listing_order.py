@@ -30,27 +30,36 @@ class ListingOrder:
         self.path_count += 1
         self.path_hash_sum += hash(path)
 
+    def clear(self) -> None:
+        vars(self).update(vars(ListingOrder()))
+
+
+def resume_listing(
+    list_objects: Callable[[], Iterator[ObjectInfo]], yielded: ListingOrder
+) -> Iterator[ObjectInfo]:
+    """Yield the objects that follow those in `yielded`, and add them to it.
+
+    A new listing is skipped up to the last yielded path. That loses no object if both listings
+    were sorted until then, or had the same paths. Otherwise all objects are yielded again.
+    """
+    objects, skipped = list_objects(), ListingOrder()
+    while skipped.last_path != yielded.last_path and (info := next(objects, None)):
+        skipped.add_path(info.path)
+    are_sorted = skipped.is_sorted and yielded.is_sorted
+    if not (skipped == yielded or (are_sorted and skipped.last_path == yielded.last_path)):
+        objects = list_objects()
+        yielded.clear()
+    for info in objects:
+        yielded.add_path(info.path)
+        yield info
+
 
 def retry_listing(list_objects: Callable[[], Iterator[ObjectInfo]]) -> Iterator[ObjectInfo]:
-    """Yield the objects of a listing, which is restarted after each `StoreUnavailableError`.
-
-    A restarted listing is skipped up to the last yielded path. That loses no object if both
-    listings were sorted until then, or had the same paths. Otherwise all objects are yielded again.
-    """
+    """Yield the objects of a listing, which is resumed after each `StoreUnavailableError`."""
     backoff, yielded = Backoff(), ListingOrder()
     while True:
         try:
-            objects, skipped = list_objects(), ListingOrder()
-            while skipped.last_path != yielded.last_path and (info := next(objects, None)):
-                skipped.add_path(info.path)
-            is_resumed = skipped.last_path == yielded.last_path and (
-                skipped == yielded or (skipped.is_sorted and yielded.is_sorted)
-            )
-            if not is_resumed:
-                objects, yielded = list_objects(), ListingOrder()
-            for info in objects:
-                yielded.add_path(info.path)
-                yield info
+            yield from resume_listing(list_objects, yielded)
             return
         except StoreUnavailableError as error:
             time.sleep(backoff.record_failure(error))

@@ -7,7 +7,6 @@ from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
 
@@ -26,7 +25,7 @@ from headrace.storage.failures import (
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo, ObjectWriter
-from headrace.storage.listing_order import ListingOrder
+from headrace.storage.listing_order import ListingOrder, resume_listing
 from headrace.storage.reader import open_version
 from headrace.units import MIB
 
@@ -101,31 +100,17 @@ class ObjectStore:
     def list_by_prefix(self, name_prefix: str) -> Iterator[ObjectInfo]:
         """Yield the objects whose path starts with `name_prefix`, which may end within a name."""
 
-        def has_prefix(info: ObjectInfo) -> bool:
-            return info.path.startswith(name_prefix)
-
         # `obstore` lists only whole directories, and so do the directory buckets of S3.
         if not name_prefix or self._bucket.cloud != "s3" or self._bucket.uri.endswith("--x-s3"):
-            yield from filter(has_prefix, self.list_objects())
+            yield from (info for info in self.list_objects() if info.path.startswith(name_prefix))
             return
-        from headrace.storage.backends.s3_listing import list_page
+        from headrace.storage.backends.s3_listing import list_all_keys
 
         key_prefix = self._build_key(name_prefix)
         root_length = len(key_prefix) - len(name_prefix)
-        order, query = ListingOrder(), dict[str, str]()
-        while True:
-            page, query = list_page(self._bucket, key_prefix, query)
-            for info in page:
-                order.add_path(path := info.path[root_length:])
-                if not path.endswith("/"):
-                    yield info._replace(path=path)
-            if not query:
-                return
-            # `list_page` needs new credentials and a connection each time. If the service sorts
-            # across pages, the remaining matches are the next objects of the directory.
-            if order.is_sorted and 0 < len(page) < order.path_count:
-                yield from takewhile(has_prefix, self.list_objects(start_after=order.last_path))
-                return
+        for info in list_all_keys(self._bucket, key_prefix, ""):
+            if not info.path.endswith("/"):
+                yield info._replace(path=info.path[root_length:])
 
     def is_directory(self) -> bool:
         """Return whether the object at the root is marked as a directory or has others below it."""
@@ -215,8 +200,8 @@ class ObjectStore:
         from headrace.storage.backends.s3_listing import list_all_keys
 
         list_keys = list_azure_keys if self._bucket.cloud == "az" else list_all_keys
-        offset = order.last_path if order.is_sorted else offset
-        yield from list_keys(self._bucket, directory and directory + "/", offset)
+        list_objects = partial(list_keys, self._bucket, directory and directory + "/", offset)
+        yield from resume_listing(list_objects, order)
 
     def _build_key(self, path: str) -> str:
         return "/".join(filter(None, (self._root_key, path)))

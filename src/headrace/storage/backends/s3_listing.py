@@ -19,13 +19,15 @@ Query = dict[str, str]
 
 def list_all_keys(bucket: Bucket, prefix: str, start_after: str) -> Iterator[ObjectInfo]:
     """Yield the objects whose key starts with `prefix`, with the whole key as their path."""
-    query = {"start-after": start_after}
-    while query:
-        objects, query = list_page(bucket, prefix, query)
+    query = {"start-after": start_after} if start_after else {}
+    while True:
+        objects, query = _list_page(bucket, prefix, query)
         yield from objects
+        if not query:
+            return
 
 
-def list_page(bucket: Bucket, prefix: str, query: Query) -> tuple[list[ObjectInfo], Query]:
+def _list_page(bucket: Bucket, prefix: str, query: Query) -> tuple[list[ObjectInfo], Query]:
     """Return the page at which `query` starts, and the query of the next page if there is one."""
     page = _request_page(bucket, prefix, query)
     is_encoded = page.findtext("{*}EncodingType") == "url"

@@ -6,9 +6,9 @@ from contextlib import suppress
 
 from headrace.errors import TableError
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.storage.store import get_delta_location
 from headrace.storage.uri import redact_text
-from headrace.table.delta.delta_log import DeltaLog, LogListing
+from headrace.table.delta.checkpoint import list_log, write_checkpoint
+from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.layout import LOG_DIRECTORY
 from headrace.table.delta.table_store import TableStore
 
@@ -29,15 +29,15 @@ def _delete_entries(store: TableStore, last_version: int, cutoff_s: float) -> No
     for index, version in enumerate(_iterate_deletion_versions(store, last_version)):
         if index == 0 and _needs_checkpoint(store, version):
             _write_checkpoint(store, version)
-        listing = _list_files(store, version)
+        listing = list_log(store, version)
         if listing.checkpoint_version != version:
             continue
-        if not (expired_paths := _list_files(store, version - 1).paths):
+        if not (expired_paths := list_log(store, version - 1).paths):
             return
         with suppress(ObjectNotFoundError):  # Log cleanup has passed `version`.
             if all(store.stat(path).modified_s <= cutoff_s for path in listing.checkpoint_paths):
                 for path in listing.checkpoint_paths:
-                    store.put(path, store.read(path))  # `deltalake` does not sync a local file.
+                    store.put(path, store.read(path))  # Another program may not have synced it.
                 store.delete(expired_paths)
                 return
 
@@ -61,25 +61,19 @@ def _iterate_deletion_versions(store: TableStore, last_version: int) -> Iterator
             yield version
 
 
-def _list_files(store: TableStore, max_version: int) -> LogListing:
-    return DeltaLog(store, max_version=max_version).list_files(0)
-
-
 def _needs_checkpoint(store: TableStore, version: int) -> bool:
     """Return whether `version` has no checkpoint, and log cleanup has left it readable."""
-    listing = _list_files(store, version)
+    listing = list_log(store, version)
     versions = range(listing.checkpoint_version + 1, version + 1)
     return bool(versions) and set(listing.entry_versions).issuperset(versions)
 
 
 def _write_checkpoint(store: TableStore, version: int) -> None:
-    from deltalake import DeltaTable
     from deltalake.exceptions import DeltaError
 
-    url, options = get_delta_location(store.uri)
     try:
-        DeltaTable(url, version=version, storage_options=options).create_checkpoint()
-    except (DeltaError, OSError) as error:
+        write_checkpoint(store, list_log(store, version))
+    except (DeltaError, OSError, ObjectNotFoundError) as error:
         if _needs_checkpoint(store, version):
             raise TableError(
                 f"cannot write a checkpoint of version {version} of {store.display_uri}, so its "

@@ -19,6 +19,11 @@ from headrace.table.delta.actions import RemoveFile, build_transaction_action, g
 from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.layout import COMPACTION_EPOCH, LAST_USE_PATH, parse_data_epoch
 from headrace.table.delta.log_truncation import truncate_log
+from headrace.table.delta.retention import (
+    FILE_RETENTION_PROPERTY,
+    LOG_RETENTION_PROPERTY,
+    read_retention_ms,
+)
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.table.index.rows import hash_paths
 from headrace.table.index.search import SortedIndex, search_index
@@ -29,22 +34,6 @@ from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.repair.missing_files import MISSING_FILE_REMEDY, check_exists
 from headrace.table.schema.table_schema import ENGINE_COLUMNS
 
-_RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
-_DEFAULT_RETENTIONS = {
-    _RETENTION_PROPERTY: "interval 1 week",
-    "delta.logRetentionDuration": "interval 30 days",
-}
-_UNIT_DURATIONS_S = {
-    "nanosecond": 1e-9,
-    "microsecond": 1e-6,
-    "millisecond": 1e-3,
-    "second": 1,
-    "minute": 60,
-    "hour": 3600,
-    "day": 86_400,
-    "week": 604_800,
-}
-_INTERVAL_TERM = rf"\s*(\d+)\s+({'|'.join(_UNIT_DURATIONS_S)})s?"
 # The name that `deltalake` and Spark give a data file.
 _FOREIGN_FILE_PATTERN = re.compile(r"part-[^/]*\.parquet")
 # Other Delta writers rely on VACUUM to keep their uncommitted files for this long.
@@ -90,11 +79,13 @@ def vacuum_table(
             )
         compute_cutoff = partial(_compute_cutoff, snapshot.log, retention_hours, start_ms)
         if not dry_run:
-            log_cutoff_s = compute_cutoff(_DEFAULT_RETENTIONS)
+            log_cutoff_s = compute_cutoff([FILE_RETENTION_PROPERTY, LOG_RETENTION_PROPERTY])
             if not plan.try_execute():
                 continue
             truncate_log(store, snapshot.log.state.version, log_cutoff_s)
-        uris = erase_stored_objects(store, compute_cutoff([_RETENTION_PROPERTY]), dry_run=dry_run)
+        uris = erase_stored_objects(
+            store, compute_cutoff([FILE_RETENTION_PROPERTY]), dry_run=dry_run
+        )
         return sorted(plan.expired_paths) + uris
 
 
@@ -248,13 +239,5 @@ def _read_last_use_times(store: TableStore) -> dict[str, int]:
         return {}
 
 
-def _read_retention_ms(log: DeltaLog, name: str = _RETENTION_PROPERTY) -> int:
-    text = log.get_metadata().configuration.get(name, _DEFAULT_RETENTIONS[name])
-    interval = text.lower().strip().removeprefix("interval")
-    if not re.fullmatch(f"(?:{_INTERVAL_TERM})+", interval):
-        raise TableError(
-            f"{log.display_uri} has {name}={text!r}; expected a value such as "
-            "'interval 30 days'. Correct it, or pass --retention-hours."
-        )
-    terms = re.findall(_INTERVAL_TERM, interval)
-    return math.ceil(sum(int(count) * _UNIT_DURATIONS_S[unit] for count, unit in terms) * 1000)
+def _read_retention_ms(log: DeltaLog, name: str = FILE_RETENTION_PROPERTY) -> int:
+    return read_retention_ms(log.get_metadata().configuration, name, log.display_uri)
