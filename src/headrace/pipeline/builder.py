@@ -361,10 +361,6 @@ class Pipeline:
             declared_schema=self.declared_schema,
             volatile_columns=list(self.volatile_columns),
             name_checksums=sorted(packager.name_checksums),
-            may_deduplicate=any(
-                spec.kind in ("filter", "flat_map") and spec.name in packager.modifying_stage_names
-                for spec in stage_specs
-            ),
             max_error_rate=self.max_error_rate,
             on_change=_validate_on_change(on_change or self.on_change),
             priority=int(priority),

@@ -28,7 +28,6 @@ from headrace.pipeline.local_modules import (
 )
 from headrace.pipeline.modifications import (
     assigns_true,
-    fills_lasting_container,
     find_modifiers,
     list_modifications,
 )
@@ -87,8 +86,6 @@ class Capture:
         self._pending: deque[Any] = deque()
         self._codes: set[CodeType] = set()
         self.names: set[str] = set()
-        # The variables that the code reads, and that hold a library's module.
-        self._library_names: set[str] = set()
         # The functions that the stage may call although none of its code has their name.
         self._entry_names = {"__init__", "__call__"}
         # The globals that code reads, as the id of their namespace and their name.
@@ -122,11 +119,6 @@ class Capture:
             for name in _ENVIRONMENT_READERS
         ):
             self._add_environment(pickles)
-
-    @property
-    def fills_container(self) -> bool:
-        """Whether the stage's calls add items to any variable or attribute."""
-        return any(fills_lasting_container(c, self._library_names) for c in self._modifications)
 
     def find_location(self, value: object) -> Location | None:
         """Return the variable that holds `value`, if it is restored before the current one."""
@@ -186,8 +178,6 @@ class Capture:
                 self._reads.add((id(scope), name))
                 if isinstance(module := scope.get(name), ModuleType):
                     self._add_module(module, is_passed_on=index == len(path))
-                    if is_library_module(module.__name__):
-                        self._library_names.add(name)
         imported_names = list_imports(code, namespace.get("__package__") or "")
         # A module that the client has not imported may read those that it has.
         files = {

@@ -12,14 +12,14 @@ from headrace.pipeline.base_walker import BaseWalker
 from headrace.pipeline.hashing import DIGEST_CHARACTERS
 from headrace.pipeline.object_state import get_engine_options
 from headrace.pipeline.stage import Stage
+from headrace.pipeline.stage_effects import StageEffects
 from headrace.pipeline.state_walker import PartKey, compute_state
 from headrace.protocol.fingerprint_parts import STATE_PREFIX, VOLATILE_PREFIX
 from headrace.protocol.messages.job import StageSpec
 
 # A stage with more paths holds a table of them, and the shortest are its directories.
 _MAX_PATH_COUNT = 1000
-# For each part that a stage has changed in this process: its digests afterwards and before.
-_stage_effects: dict[PartKey, tuple[str, str | None]] = {}
+_stage_effects = StageEffects[PartKey, str](str)
 
 
 def add_fingerprint(spec: StageSpec, stage: Stage, volatile_names: Collection[str]) -> StageSpec:
@@ -35,7 +35,7 @@ def add_fingerprint(spec: StageSpec, stage: Stage, volatile_names: Collection[st
             if arguments := getattr(factory, name):
                 walker.add_value(f"fn_{name}", arguments)
     parts, state = walker.compute_digests(), compute_state(stage, volatile_names)
-    if digests := _undo_stage_effects(state.digests):
+    if digests := _stage_effects.restore_originals(state.digests):
         parts |= {f"{STATE_PREFIX}{key.part}": digest for key, digest in digests.items()}
         parts |= {f"{VOLATILE_PREFIX}{name}": "" for name in volatile_names}
     paths = sorted(walker.paths.union(filter(os.path.isabs, state.texts)))
@@ -57,24 +57,11 @@ def compute_digest(value: object) -> str:
 @contextlib.contextmanager
 def ignore_stage_effects(stages: Iterable[Stage]) -> Iterator[None]:
     """Keep what `stages` do in this block out of later fingerprints, as it is not sent either."""
-    originals = [(stage, _undo_stage_effects(compute_state(stage).digests)) for stage in stages]
+    originals = [(s, _stage_effects.restore_originals(compute_state(s).digests)) for s in stages]
     try:
         yield
     finally:
         for stage, digests in originals:
             old_digests = {key.part: digest for key, digest in digests.items()}
             for key, digest in compute_state(stage).digests.items():
-                if digest != old_digests.get(key.part):
-                    _stage_effects[key] = (digest, old_digests.get(key.part))
-
-
-def _undo_stage_effects(digests: dict[PartKey, str]) -> dict[PartKey, str]:
-    originals = {}
-    for key, digest in digests.items():
-        new_digest, original = _stage_effects.get(key, (None, None))
-        if new_digest != digest:
-            _stage_effects.pop(key, None)  # The script has changed it since.
-            original = digest
-        if original:
-            originals[key] = original
-    return originals
+                _stage_effects.record_change(key, old_digests.get(key.part), digest)

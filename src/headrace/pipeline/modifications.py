@@ -51,31 +51,8 @@ def assigns_true(code: CodeType, name: str) -> bool:
     )
 
 
-def fills_lasting_container(code: CodeType, library_names: set[str]) -> bool:
-    """Return whether a call of `code` adds items to a container that outlives it and its row.
-
-    Args:
-        library_names: The variables that hold a library's module, such as `np` in `np.append`.
-    """
-    if code.co_name == "__init__" or not (definition := find_definition(code)):
-        return False
-    nodes = list(ast.walk(definition))
-    parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
-    row_names = [name for name in parameters if name not in ("self", "cls")][:1]
-    local_names = {n for part in iterate_code(code) for n in part.co_varnames + part.co_cellvars}
-    ignored_names = {"", *row_names, *library_names, *local_names.difference(parameters)}
-    # A local variable may be an alias, as in `keys = self.keys`.
-    for target, value in (pair for node in nodes for pair in _list_bindings(node)):
-        if isinstance(target, ast.Name) and _get_root_name(value) not in ignored_names:
-            ignored_names.discard(target.id)
-    declarations = [node for node in nodes if isinstance(node, ast.Global | ast.Nonlocal)]
-    outer_names = {name for node in declarations for name in node.names}
-    containers = (_get_filled_container(node, outer_names) for node in nodes)
-    return any(_get_root_name(container) not in ignored_names for container in containers)
-
-
 def is_run_state(name: str, value: object, modifications: Modifications) -> bool:
-    """Return whether `name` starts empty and only the stage fills it, so that it is no setting."""
+    """Return whether `name` starts empty and only the stage fills it, which `base_walker` omits."""
     codes = find_modifiers(name, value, modifications)
     definitions = filter(None, map(find_definition, modifications if codes else ()))
     stage_nodes = {node for definition in definitions for node in ast.walk(definition)}
@@ -115,45 +92,6 @@ def _list_stored_names(node: ast.AST) -> set[str]:
         case ast.Call(ast.Attribute(target, method)) if method in _MUTATING_METHODS:
             return {f"{_get_name(target)}[]"}
     return set()
-
-
-def _list_bindings(node: ast.AST) -> list[tuple[ast.AST, ast.AST | None]]:
-    """Return each target of `node`, with the value that it gets or iterates over."""
-    match node:
-        case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
-            return list(zip(targets, values, strict=False))
-        case ast.Assign(targets, value):
-            return [(target, value) for target in targets]
-        case ast.AnnAssign() | ast.NamedExpr():
-            return [(node.target, node.value)]
-        case ast.For() | ast.comprehension():
-            return [(node.target, node.iter)]
-    return []
-
-
-def _get_filled_container(node: ast.AST, outer_names: set[str]) -> ast.AST | None:
-    match node:
-        case ast.Assign([target], ast.Call(ast.Attribute(attr="append"), [array, *_])):
-            # `np.append` copies, so assigning its result to a local variable fills nothing.
-            is_filled = not isinstance(target, ast.Name) or target.id in outer_names
-            return target if is_filled and ast.unparse(target) == ast.unparse(array) else None
-        case ast.Subscript(target, _, ast.Store()) | ast.AugAssign(target, _, ast.List()):
-            return target
-        case ast.AugAssign(target, ast.BitOr(), value) if not isinstance(value, ast.Constant):
-            return target
-        case ast.Call(ast.Attribute(target, method)) if method in _MUTATING_METHODS:
-            return target
-    return None
-
-
-def _get_root_name(node: ast.AST | None) -> str:
-    """Return "x" for an expression such as `x.items[0]`, and "" for a literal or a call."""
-    while isinstance(node, ast.Attribute | ast.Subscript):
-        node = node.value
-    match node:
-        case ast.Call(ast.Name("type"), [argument]):
-            return _get_root_name(argument)
-    return node.id if isinstance(node, ast.Name) else ""
 
 
 def _list_empty_targets(node: ast.AST) -> list[ast.AST]:

@@ -35,6 +35,12 @@ class NameUses:
         uses = self._uses.get(name, {_OTHER})
         return None if uses & {_LOOKUP, _OTHER} else sorted(uses)
 
+    def remove_name(self, name: object) -> "NameUses":
+        """Return a copy that proves nothing about `name`."""
+        copy = NameUses()
+        copy._uses = {key: uses for key, uses in self._uses.items() if key != name}
+        return copy
+
 
 @functools.lru_cache(maxsize=4096)
 def find_uses(root: ast.AST | None) -> NameUses:

@@ -41,6 +41,7 @@ from headrace.pipeline.object_state import describe_class, get_engine_options
 from headrace.pipeline.pickler import CodePickler
 from headrace.pipeline.pinned_sources import load_with_sources
 from headrace.pipeline.source_file import find_definition
+from headrace.pipeline.stage_effects import StageEffects
 from headrace.protocol.messages.job import SCRIPT_MODULE_NAMES, StageSpec, compute_name_checksum
 from headrace.units import MIB, format_size
 
@@ -54,8 +55,7 @@ _THREAD_PATTERN = re.compile(r"Thread(Pool(Executor)?)?|imap(_unordered)?")
 _THREAD_BOUND_PATTERN = re.compile(r"sqlite3|SIGALRM|main_thread|sync_playwright")
 _IMPORT_PATTERN = re.compile(r"\bfrom[ \t]+([\w.]+)[ \t]+import\b|\bimport[ \t]+([\w., \t]+)")
 
-# For each variable that a stage changed in this process: its digest afterwards, and its old state.
-_stage_effects: dict[Location, tuple[str, Variable | None]] = {}
+_stage_effects = StageEffects[Location, Variable](lambda variable: variable.digest)
 
 
 @dataclass
@@ -84,9 +84,7 @@ class CodePackager:
     """Pickles stages, and archives the local modules that they need."""
 
     def __init__(self, item_classes: Iterable[type] = ()) -> None:
-        # The names of the pickled stages whose calls modify their state.
-        self.modifying_stage_names: set[str] = set()
-        # The names of those that use threads, after a stage that is bound to its thread.
+        # The names of the stages that use threads, after one that is bound to its thread.
         self.threaded_stage_names: set[str] = set()
         self._has_thread_bound_stage = False
         # As for `JobSpec`.
@@ -109,8 +107,6 @@ class CodePackager:
         if self._has_thread_bound_stage and any(map(_THREAD_PATTERN.fullmatch, capture.names)):
             self.threaded_stage_names.add(stage_name)
         self._has_thread_bound_stage |= any(map(_THREAD_BOUND_PATTERN.fullmatch, capture.names))
-        if capture.fills_container:
-            self.modifying_stage_names.add(stage_name)
         options = get_engine_options(getattr(factory, "fn", None)) or {}
         columns = {value for name, value in options.items() if name.endswith("_column")}
         self.name_checksums.update(map(compute_name_checksum, capture.names | columns))
@@ -169,7 +165,7 @@ class CodePackager:
     def _pickle_program(self, root: object, capture: Capture, script: dict[str, object]) -> bytes:
         variables = {
             location: item._replace(data=item.data and zstandard.compress(item.data, level=1))
-            for location, item in _undo_stage_effects(capture.variables).items()
+            for location, item in _stage_effects.restore_originals(capture.variables).items()
         }
         call = _DeferredCall(restore_script, (root, script, _get_log_levels()))
         data = _StagePickler(self._module_names, capture).pickle_value(call)
@@ -239,7 +235,7 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
     def pickle_stage(stage_name: str, factory: object) -> bytes:
         with _report_pickling_error(stage_name):
             capture = Capture(factory, set(), _MAX_STAGE_BYTES)
-            originals.append((factory, _undo_stage_effects(capture.variables)))
+            originals.append((factory, _stage_effects.restore_originals(capture.variables)))
             data = _StagePickler(set(), capture).pickle_value(factory)
             return pickle.dumps(_DeferredCall(load_program, ({}, data)))
 
@@ -248,21 +244,7 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
     finally:
         for factory, variables in originals:
             for location, variable in Capture(factory, set(), _MAX_STAGE_BYTES).variables.items():
-                original = variables.get(location)
-                if original is None or original.digest != variable.digest:
-                    _stage_effects[location] = (variable.digest, original)
-
-
-def _undo_stage_effects(variables: dict[Location, Variable]) -> dict[Location, Variable]:
-    originals = {}
-    for location, variable in variables.items():
-        digest, original = _stage_effects.get(location, (None, None))
-        if digest != variable.digest:
-            _stage_effects.pop(location, None)  # The script has changed it since.
-            original = variable
-        if original:
-            originals[location] = original
-    return originals
+                _stage_effects.record_change(location, variables.get(location), variable)
 
 
 @contextlib.contextmanager

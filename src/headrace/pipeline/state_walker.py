@@ -18,7 +18,7 @@ from types import FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from headrace.pipeline.base_walker import ProgramHasher, compute_source_digests, is_instance_state
-from headrace.pipeline.bytecode import list_imports, list_names, list_reads
+from headrace.pipeline.bytecode import Read, list_imports, list_names, list_reads
 from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.hashing import SCALAR_TYPES
@@ -49,6 +49,7 @@ _PROCESS_ATTRIBUTES = {"transformers": ("_original_object_hash",)}
 # Beyond these limits, a member counts in the part of the value that holds it.
 _MAX_MEMBER_DEPTH, _MAX_KEY_COUNT = 2, 64
 _TABLE_TYPES = (dict, defaultdict, Counter)
+_VARIADIC_KINDS = (inspect.Parameter.VAR_POSITIONAL, inspect.Parameter.VAR_KEYWORD)
 _UNKNOWN_USES = NameUses()
 _PLAIN_TYPES = (bool, int, float, str, bytes, tuple, list, set, frozenset, dict)
 
@@ -102,26 +103,15 @@ class _StateWalker(ProgramHasher):
     def walk_stage(self, kind: str, factory: StageFactory) -> StageState:
         self.hash_value("kind", kind)
         self._pending.append(_Entry("code", fn := factory.fn))
-        calls: list[tuple[str, Any, int, Any, Any]] = [
-            ("fn_args", fn, 1, factory.args, factory.kwargs)
-        ]
-        if isinstance(fn, type):
-            call, constructor = (inspect.getattr_static(fn, n) for n in ("__call__", "__init__"))
-            calls = [
-                ("fn_args", call, 2, factory.args, factory.kwargs),
-                (
-                    "fn_constructor_args",
-                    constructor,
-                    1,
-                    factory.constructor_args,
-                    factory.constructor_kwargs,
-                ),
-            ]
-        for part, function, skipped_count, args, kwargs in calls:
-            if args or kwargs:
-                self.hash_value(
-                    part, self._add_arguments(kwargs, function, skipped_count, args, kwargs)
-                )
+        is_class = isinstance(fn, type)
+        if factory.args or factory.kwargs:
+            call = inspect.getattr_static(fn, "__call__") if is_class else fn
+            names = self._add_arguments(factory, call, 1 + is_class, factory.args, factory.kwargs)
+            self.hash_value("fn_args", names)
+        if (args := factory.constructor_args) or factory.constructor_kwargs:
+            call, kwargs = inspect.getattr_static(fn, "__init__"), factory.constructor_kwargs
+            names = self._add_arguments(kwargs, call, 1, args, kwargs)
+            self.hash_value("fn_constructor_args", names)
         self._hash_pending_entries()
         if attributes := _list_special_attributes(self._definitions, self._names):
             self._pending.append(_Entry("docstrings or other special attributes", attributes))
@@ -178,11 +168,11 @@ class _StateWalker(ProgramHasher):
             elif is_volatile(f"value {label}", self._volatile_names):
                 return []
             owner, prefix = (vars(value), "") if is_module else (value, f"{label}.")
-            return [
-                reference
-                for key in attributes
-                for reference in self._add_value(prefix + key, owner, vars(value)[key], uses, key)
-            ]
+            # Modules that import each other could otherwise lead back to `name` without end.
+            uses, references = uses.remove_name(name), list[object]()
+            for item in attributes:
+                references += self._add_value(prefix + item, owner, vars(value)[item], uses, item)
+            return references
         is_code = isinstance(value, type | FunctionType) and value.__name__ == label
         is_code = is_code and not is_library_module(value.__module__)
         part = f"code of {label}" if is_code else f"{category} {label}"
@@ -213,16 +203,11 @@ class _StateWalker(ProgramHasher):
             parameters = []
         names = [p.name for p in parameters if p.kind <= p.POSITIONAL_OR_KEYWORD][skipped_count:]
         names += [f"args[{index}]" for index in range(len(names), len(args))]
-        declared_names = {
-            p.name for p in parameters if p.kind not in (p.VAR_POSITIONAL, p.VAR_KEYWORD)
-        }
+        declared_names = {p.name for p in parameters if p.kind not in _VARIADIC_KINDS}
         # A function with `**kwargs` can observe their order.
         keywords = sorted(kwargs) if declared_names >= kwargs.keys() else list(kwargs)
-        definition = (
-            find_definition(function.__code__, is_exact=True)
-            if type(function) is FunctionType
-            else None
-        )
+        is_plain = type(function) is FunctionType
+        definition = find_definition(function.__code__, is_exact=True) if is_plain else None
         description: list[object] = [len(args), *keywords]
         for name, value in [*zip(names, args, strict=False), *((k, kwargs[k]) for k in keywords)]:
             uses = find_uses(definition if name in declared_names else None)
@@ -247,10 +232,8 @@ class _StateWalker(ProgramHasher):
             if isinstance(value, type):
                 return self._describe_class(value)
             # The name of the stage's own function is compared as the name of the stage.
-            name = (
-                "" if self._entry.part == "code" and value is self._entry.value else value.__name__
-            )
-            return [name, *self._describe_function(value)]
+            is_stage = self._entry.part == "code" and value is self._entry.value
+            return ["" if is_stage else value.__name__, *self._describe_function(value)]
         if isinstance(value, ModuleType):
             self._add_root_directory(variables := vars(value))
             description = ["module", compute_source_digests([value.__name__], is_portable=True)]
@@ -274,11 +257,7 @@ class _StateWalker(ProgramHasher):
 
     def _describe_instance(self, value: Any) -> list[Any]:
         cls, library = type(value), get_library_name(type(value).__module__)
-        if (
-            not has_settings(value)
-            or library in ("weakref", "weakrefset")
-            or reduce_generator(value)
-        ):
+        if not has_settings(value) or library.startswith("weakref") or reduce_generator(value):
             return [cls]
         # The pickle of a function that Numba has compiled holds a random id.
         is_wrapper = "__wrapped__" in getattr(value, "__dict__", {}) and library != "numba"
@@ -290,14 +269,10 @@ class _StateWalker(ProgramHasher):
             # Its state cannot be read or sent, so each executor runs the code that creates it.
             sources = compute_source_digests([self._entry.module_name], is_portable=True)
             return [cls, getattr(value, "__wrapped__", None) if is_wrapper else None, sources]
-        if (
-            isinstance(value, tuple)
-            and hasattr(value, "_asdict")
-            and not hasattr(value, "__dict__")
-        ):
-            return [cls, self._describe_attributes(value, value._asdict())]
-        if dataclasses.is_dataclass(value) and not hasattr(value, "__dict__"):
-            return [cls, self._describe_attributes(value, get_members(value))]
+        is_named_tuple = isinstance(value, tuple) and hasattr(value, "_asdict")
+        if (is_named_tuple or dataclasses.is_dataclass(cls)) and not hasattr(value, "__dict__"):
+            fields = value._asdict() if is_named_tuple else get_members(value)
+            return [cls, self._describe_attributes(value, fields)]
         for index, item in enumerate(description):
             if is_instance_state(item, value):
                 description[index] = self._describe_attributes(value, item)
@@ -326,10 +301,8 @@ class _StateWalker(ProgramHasher):
         return description
 
     def _describe_class(self, cls: type) -> list[Any]:
-        description, members = (
-            ["class", cls.__name__, cls.__bases__, type(cls)],
-            describe_class(cls),
-        )
+        description = ["class", cls.__name__, cls.__bases__, type(cls)]
+        members = describe_class(cls)
         for table_name in FIELD_TABLES:
             members.pop(table_name, None)
             for name, field in list_fields(table := vars(cls).get(table_name)).items():
@@ -349,9 +322,9 @@ class _StateWalker(ProgramHasher):
 
     def _describe_function(self, function: FunctionType) -> list[Any]:
         code, namespace = function.__code__, function.__globals__
-        node, names = find_definition(code, is_exact=True), list_names(code)
+        node = find_definition(code, is_exact=True)
         uses, package = find_uses(node), namespace.get("__package__") or ""
-        self._names |= names
+        self._names |= list_names(code)
         source = read_source_file(code.co_filename)
         for name in list_imports(source.code, package) if source else ():
             if name in sys.modules and not is_library_module(name):
@@ -377,7 +350,14 @@ class _StateWalker(ProgramHasher):
                 owner = scope if len(path) > 1 or scope is namespace else function
                 last_name = selectors[-1][1] if selectors else name
                 description += self._add_value(label, owner, value, uses, last_name)
-        # The modules whose name, or the name of whose variable, the code may compute.
+        return description + self._add_modules(function, node, reads)
+
+    def _add_modules(
+        self, function: FunctionType, node: ast.AST | None, reads: list[Read]
+    ) -> list[object]:
+        """Add the modules that `function` imports, or reaches by a computed name."""
+        code, namespace, description = function.__code__, function.__globals__, list[object]()
+        names, package = list_names(code), namespace.get("__package__") or ""
         read_names, module_names = {read.path[0][1] for read in reads}, set[str]()
         if read_names & {"eval", "exec", "globals"} or names >= {"modules", "__name__"}:
             module_names.add(namespace.get("__name__", ""))
