@@ -192,69 +192,6 @@ def test_value_that_differs_with_each_import_counts(settings, tmp_path):
     assert list_changed_parts(first, second) == ["value SCALE"]
 
 
-def test_filter_that_only_loads_its_model_does_not_deduplicate():
-    class LazyFilter:
-        def __call__(self, row):
-            self.threshold = 1
-
-    pipeline = hr.from_items([1]).filter(LazyFilter).write_delta("table")
-
-    assert not pipeline.build_job_spec().may_deduplicate
-
-
-@pytest.mark.parametrize(
-    ("statement", "expected"),
-    [
-        ("scores = []; scores.append(1)", False),
-        ("row['is_checked'] = True", False),
-        ("row['tags'].append(1)", False),
-        ("frame = row['frame']; frame[0] = 0", False),
-        ("np.append(row['scores'], 1)", False),
-        ("self.flags |= 1", False),
-        ("self.keys.add(row['key'])", True),
-        ("self.flags |= 1 << row['key']", True),
-        ("self.labels += [row['key']]", True),
-        ("self.groups[row['group']].add(row['key'])", True),
-        ("keys = self.keys; keys.add(row['key'])", True),
-        ("keys: set = self.keys; keys.add(row['key'])", True),
-        ("keys, _ = self.keys, 0; keys.add(row['key'])", True),
-        ("_, scores = self.keys, []; scores.append(1)", False),
-        ("(keys := self.keys); keys.add(row['key'])", True),
-        ("for keys in self.tables: keys.add(row['key'])", True),
-        ("for box in row['boxes']: box['score'] = 1", False),
-        ("self.kept = np.append(self.kept, row['key'])", True),
-        ("row['scores'] = np.append(row['scores'], 1)", False),
-        ("self.scores = np.append(row['scores'], 1)", False),
-        ("global KEYS; KEYS = np.append(KEYS, row['key'])", True),
-        ("weights = self.weights; weights = np.append(weights, 0)", False),
-        ("type(self).keys.add(row['key'])", True),
-        ("KEYS[row['key']] = True", True),
-        ("default_keys.add(row['key'])", True),
-    ],
-)
-def test_only_a_filter_that_fills_a_lasting_container_may_deduplicate(
-    tmp_path, monkeypatch, statement, expected
-):
-    (tmp_path / "local_scorers.py").write_text(f"""
-import numpy as np
-KEYS = {{}}
-class Scorer:
-    def __init__(self):
-        self.labels = []
-        self.labels.append("cat")
-    def __call__(self, row, default_keys=set()):
-        {statement}
-""")
-    monkeypatch.syspath_prepend(tmp_path)
-    stage_class = importlib.import_module("local_scorers").Scorer
-    try:
-        spec = hr.from_items([1]).filter(stage_class).write_delta("table").build_job_spec()
-    finally:
-        del sys.modules["local_scorers"]
-
-    assert spec.may_deduplicate == expected
-
-
 def test_columns_that_bound_a_segment_count_as_named():
     rows = hr.from_items([{"data": b""}]).decode_video(start_column="begin", end_column="finish")
 

@@ -267,6 +267,22 @@ def test_setting_counts_behind_a_module_that_only_the_stage_imports(write_module
     assert list_changed_parts(unimported, compute_parts(stage)) == ["value SCALE"]
 
 
+def test_modules_that_import_each_other_have_a_fingerprint(write_module):
+    def stage(row):
+        import local_first, local_second  # noqa: E401, I001
+
+        return local_first.local_second.SCALE, local_second.local_first.SCALE
+
+    write_module("local_first", "import local_second\nSCALE = -1")
+    write_module("local_second", "import local_first\nSCALE = -1")
+    module = importlib.import_module("local_first")
+    original = compute_parts(stage)
+
+    module.SCALE = -2
+
+    assert list_changed_parts(original, compute_parts(stage)) == ["value SCALE"]
+
+
 def test_module_that_take_imports_and_fills_changes_nothing_until_the_script_does(write_module):
     source = (
         "MODEL = None\ndef predict_row(row):\n    global MODEL\n    MODEL = MODEL or {'x': 1}\n"
