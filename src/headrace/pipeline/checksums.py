@@ -7,7 +7,10 @@ from dataclasses import dataclass
 from headrace.batch.columns import Row
 from headrace.errors import ConfigurationError, ManifestError, StorageError
 
-_CHECKSUM_PATTERN = re.compile(r"sha256:[0-9a-f]{64}|md5:[0-9a-f]{32}")
+# Without a prefix, the length shows the algorithm.
+_CHECKSUM_PATTERN = re.compile(
+    r"(?:sha256:)?(?P<sha256>[0-9a-f]{64})|(?:md5:)?(?P<md5>[0-9a-f]{32})"
+)
 _MAX_QUOTED_LENGTH = 100
 
 
@@ -53,10 +56,10 @@ class ChecksumVerifier:
                 f"{[name for name in row if name != 'data']}"
             )
         value = row[self.checksum_column]
-        if not (isinstance(value, str) and _CHECKSUM_PATTERN.fullmatch(value.strip().lower())):
+        match = isinstance(value, str) and _CHECKSUM_PATTERN.fullmatch(value.strip().lower())
+        if not (match and match.lastgroup):
             raise ChecksumError(
                 f'the column {self.checksum_column!r} must have "sha256:" and 64 hexadecimal '
                 f'digits, or "md5:" and 32, not {repr(value)[:_MAX_QUOTED_LENGTH]}'
             )
-        algorithm, _, digest = value.strip().lower().partition(":")
-        return algorithm, digest
+        return match.lastgroup, match[match.lastgroup]

@@ -109,6 +109,8 @@ class CodePackager:
         self._has_thread_bound_stage |= any(map(_THREAD_BOUND_PATTERN.fullmatch, capture.names))
         options = get_engine_options(getattr(factory, "fn", None)) or {}
         columns = {value for name, value in options.items() if name.endswith("_column")}
+        if column := options.get("checksum_column"):
+            columns.add(f"checksum_column={column}")  # `build_stored_input` keeps its values.
         self.name_checksums.update(map(compute_name_checksum, capture.names | columns))
         self._row_definitions |= capture.definitions
         if isinstance(stage_class := getattr(factory, "fn", None), type):

@@ -102,7 +102,7 @@ def build_stored_input(
     is_named: Callable[[str], bool],
     is_in_output: Callable[[str, Any], bool],
 ) -> StoredInput | None:
-    """Keep the values that the table has anyway, and the numbers and URIs that the code names.
+    """Keep the values that the table has anyway, and named numbers, URIs and checksums.
 
     Return None if the code names another column, or the row is large, has other objects than plain
     data, or has a URL with a credential.
@@ -114,7 +114,8 @@ def build_stored_input(
             return value
         is_uri = isinstance(value, str) and _URI_PATTERN.fullmatch(value)
         is_allowed = is_named(name) and (is_uri or isinstance(value, int | float))
-        if is_allowed or is_in_output(name, value):
+        # A digest is no secret, but only the option tells it from a key of the same length.
+        if is_allowed or is_named(f"checksum_column={name}") or is_in_output(name, value):
             return value
         if is_named(name):
             raise ValueError(f"column {name!r} may be confidential")
