@@ -95,13 +95,30 @@ def test_missing_column_fails_the_job(tmp_path):
         run_pipeline(objects, tmp_path)
 
 
-def test_letter_case_and_surrounding_spaces_are_ignored():
-    row = {"data": CONTENT, "checksum": f" {SHA256.upper()}\n"}
+@pytest.mark.slow
+def test_earlier_inputs_are_replayed_for_a_manifest_of_only_new_ones(tmp_path, monkeypatch):
+    def run_job(name, label):
+        monkeypatch.setenv("LABEL", label)
+        (tmp_path / name).write_bytes(CONTENT)
+        items = hr.from_items([{"uri": str(tmp_path / name), "checksum": SHA256}])
+        objects = items.fetch(checksum_column="checksum")
+        run_pipeline(objects.map(lambda _: {"label": os.environ["LABEL"]}), tmp_path)
+
+    run_job("a", "old")
+    with pytest.raises(JobFailedError, match="column 'label'"):
+        run_job("b", "new")
+
+
+@pytest.mark.parametrize("value", [f" {SHA256.upper()}\n", SHA256[7:], MD5[4:]])
+def test_letter_case_spaces_and_prefix_are_optional(value):
+    row = {"data": CONTENT, "checksum": value}
 
     assert ChecksumVerifier("checksum")(row) == row
 
 
-@pytest.mark.parametrize("value", [None, "", 7, SHA256[7:], SHA256[:-1], MD5[:-1] + "g", b"md5:"])
+@pytest.mark.parametrize(
+    "value", [None, "", 7, "md5:" + SHA256[7:], SHA256[:-1], MD5[:-1] + "g", b"md5:"]
+)
 def test_malformed_checksum_is_an_error(value):
     with pytest.raises(ChecksumError, match="'checksum' must have \"sha256:\" and 64"):
         ChecksumVerifier("checksum")({"data": CONTENT, "checksum": value})
