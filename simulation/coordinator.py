@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import AdmitWorker, GrantLease, StartRun, WorkerMessage
 from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.outcome import DataFile
@@ -17,6 +18,7 @@ from headrace.protocol.messages.requests import CancelJob, Request, SubmitJob
 from headrace.protocol.messages.rewrite import RewriteResult, RewriteTask
 from headrace.protocol.messages.source import FileSource
 from headrace.protocol.messages.status import LogRecord
+from headrace.table.commit.job_order import TableBusyError
 from simulation.arena import build_input_record
 from simulation.network import Host, Socket
 from simulation.world import World
@@ -60,7 +62,8 @@ class CoordinatorHost(Host):
         spec = JobSpec(
             source=FileSource("/in"), stages=stages, table_uri=table_uri, priority=priority
         )
-        self._send_request(SubmitJob(job_id, spec))
+        ticket = self._world.table.tickets.get(job_id)
+        self._send_request(SubmitJob(job_id, spec, Admission(ticket=ticket) if ticket else None))
 
     def submit_competing_job(self) -> None:
         """Take some or all workers for a few seconds, with a job whose inputs never arrive."""
@@ -119,9 +122,13 @@ class CoordinatorHost(Host):
                 self._sockets[connection_id].send(GrantLease(run_id, records))
             case commands.CloseConnection(connection_id):
                 self._sockets[connection_id].close()
-            case commands.ReadPosition(job_id, _, position):
-                position = replace(position, epoch=0)
-                self._handle_event(partial(events.PositionRead, job_id=job_id, position=position))
+            case commands.AdmitJob(_, job_id, _, None):
+                is_competitor = job_id.startswith(_COMPETITOR_PREFIX)
+                ticket = 1 if is_competitor else self._world.table.take_ticket(job_id)
+                admission = Admission(ticket=ticket)
+                self._handle_event(partial(events.JobAdmitted, job_id=job_id, admission=admission))
+            case commands.AdmitJob(_, job_id, _, Admission() as admission):
+                self._admit_when_decided(job_id, admission)
             case commands.AbortRun(job_id):
                 self._open_count += job_id == self._open_job_id
                 self._handle_event(partial(events.RunAborted, job_id=job_id))
@@ -136,10 +143,10 @@ class CoordinatorHost(Host):
                 self._check_event(record)
             case commands.DeleteJob(sequence_number):
                 del self.records[sequence_number]
-            case commands.OpenRun(job_id):
+            case commands.OpenRun(job_id, _, admission):
                 self._open_job_id = job_id
                 self._open_count += 1
-                self._run_operation(job_id, self._open_run)
+                self._run_operation(job_id, partial(self._open_run, admission.ticket))
             case commands.Commit(job_id):
                 self._commit, self._copies = command, {}
                 self._run_operation(job_id, self._apply_commit)
@@ -197,6 +204,13 @@ class CoordinatorHost(Host):
                 return
             try:
                 build_event = operation(job_id)
+            except TableBusyError:
+                build_event = partial(
+                    events.OperationFailed,
+                    job_id=job_id,
+                    message=FENCED_MESSAGE,
+                    is_table_busy=True,
+                )
             except FencedError:
                 # The holder of `--state` opens the table again, and any other coordinator gives up.
                 build_event = partial(
@@ -209,8 +223,14 @@ class CoordinatorHost(Host):
 
         call_store(apply_operation)
 
-    def _open_run(self, job_id: str) -> _EventBuilder:
-        snapshot = self._world.table.open_run(job_id)
+    def _admit_when_decided(self, job_id: str, admission: Admission) -> None:
+        if self._world.table.is_busy:
+            self.call_later(1.0, partial(self._admit_when_decided, job_id, admission))
+        else:
+            self._handle_event(partial(events.JobAdmitted, job_id=job_id, admission=admission))
+
+    def _open_run(self, ticket: int, job_id: str) -> _EventBuilder:
+        snapshot = self._world.table.open_run(job_id, ticket)
         self._epoch = snapshot.epoch
         return lambda now_s: events.RunOpened(now_s, job_id, snapshot)
 

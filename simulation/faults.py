@@ -132,6 +132,10 @@ def run_second_writer(cluster: Cluster, duration_s: float) -> None:
         cluster.world.table.run_second_writer(share=0.3)
 
 
+def run_refused_job(cluster: Cluster, duration_s: float) -> None:
+    cluster.world.table.run_refused_job(duration_s)
+
+
 def interrupt_stage(cluster: Cluster, duration_s: float, refused_share: float = 1.0) -> None:
     world, clock = cluster.world, cluster.clock
     stage_index = clock.random.randrange(len(world.scenario.stages) - 1)

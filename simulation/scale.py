@@ -20,7 +20,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.protocol.codec import decode_message, encode_message
 from headrace.protocol.messages import control
-from headrace.protocol.messages.job import InputRecord, JobPosition, JobSpec, WorkerSpec
+from headrace.protocol.messages.job import InputRecord, JobSpec, WorkerSpec
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from headrace.protocol.messages.source import FileSource
@@ -73,9 +73,7 @@ class ScaleSimulation:
     def restart_coordinator(self) -> None:
         """Recover the job, register every worker and run until the first new lease."""
         start_s = time.process_time()
-        record = commands.JobRecord(
-            0, _JOB_ID, _JOB, position=JobPosition(submit_time_s=0, epoch=0)
-        )
+        record = commands.JobRecord(0, _JOB_ID, _JOB)
         self._machine = Coordinator(self.now_s, [record])
         outputs = BitMap.deserialize(self.outputs.serialize())
         self.cpu_s["recovery"] += time.process_time() - start_s

@@ -24,6 +24,7 @@ from headrace.protocol.messages.rewrite import (
     RewriteResult,
     RewriteTask,
 )
+from headrace.table.commit.job_order import TableBusyError
 from headrace.units import GIB
 from simulation.clock import Callback, Clock, Process
 from simulation.scenario import Row, Scenario
@@ -67,8 +68,10 @@ class Table:
         self._committed_paths: list[str] = []
         self._epoch = self._final_epoch = 0
         self._job_id = self._owner_id = ""
-        # The content of each job's marker.
-        self._first_epochs: dict[str, int] = {}
+        self.tickets: dict[str, int] = {}
+        self._min_ticket = 0
+        # The epoch of the last job that was going to be refused, and when that happens.
+        self._refused_epoch, self._refusal_s = -1, 0.0
         # The jobs that owned the table before a later writer.
         self._superseded_ids: set[str] = set()
         self._job_positions = BitMap()
@@ -103,11 +106,19 @@ class Table:
             row_counts=[[row_counts[position] for position in positions]],
         )
 
-    def open_run(self, job_id: str) -> RunSnapshot:
-        """Take the next epoch, unless the job resumes after a later writer."""
-        first_epoch = self._first_epochs.setdefault(job_id, self._epoch)
-        if self._epoch > first_epoch and self._owner_id != job_id:
+    @property
+    def is_busy(self) -> bool:
+        return self._epoch == self._refused_epoch and self._clock.now_s < self._refusal_s
+
+    def take_ticket(self, job_id: str) -> int:
+        return self.tickets.setdefault(job_id, len(self.tickets) + 1)
+
+    def open_run(self, job_id: str, ticket: int) -> RunSnapshot:
+        """Take the next epoch, unless a higher ticket has opened the table and was not refused."""
+        if ticket < self._min_ticket:
             raise FencedError(f"{self._owner_id} has taken over the table from {job_id}")
+        if self.is_busy and ticket < len(self.tickets):
+            raise TableBusyError(f"a later job than {job_id} has opened the table")
         self._claim_epoch(job_id)
         if self._clock.random.random() < 0.7 or self._is_progress_outdated:
             self.audit_manifest(self._epoch)
@@ -160,7 +171,8 @@ class Table:
 
     def check_epoch(self, epoch: int) -> None:
         if epoch != self._epoch:
-            raise FencedError(f"epoch {self._epoch} has fenced epoch {epoch}")
+            error_type = TableBusyError if self._epoch == self._refused_epoch else FencedError
+            raise error_type(f"epoch {self._epoch} has fenced epoch {epoch}")
 
     def audit_manifest(self, epoch: int) -> BitMap:
         self.check_epoch(epoch)
@@ -256,6 +268,12 @@ class Table:
         self._write_stale_files(3)
         self._close_generation()
 
+    def run_refused_job(self, duration_s: float) -> None:
+        """Open the table for a job of another cluster, which ends without a commit."""
+        self.take_ticket(f"refused{self._epoch}")
+        self._epoch = self._refused_epoch = self._epoch + 1
+        self._refusal_s = self._clock.now_s + duration_s
+
     def finish_run(self, epoch: int) -> None:
         """Make the final commit and delete the files that no commit added."""
         self.check_epoch(epoch)
@@ -263,6 +281,7 @@ class Table:
         self._close_generation()
 
     def _claim_epoch(self, owner_id: str) -> None:
+        self._min_ticket = self.take_ticket(owner_id)
         if owner_id != self._owner_id:
             self._superseded_ids.add(self._owner_id)
         self._epoch, self._owner_id = self._epoch + 1, owner_id

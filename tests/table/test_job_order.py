@@ -8,12 +8,12 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
+from headrace.table.commit.job_fence import fence_job
 from msgspec.structs import replace
 
 import headrace as hr
 from headrace.errors import FencedError, TableError
 from headrace.protocol.messages.job import JobPosition, StageSpec
-from headrace.table.commit.job_fence import fence_job
 from headrace.table.commit.job_marker import build_marker_path
 from headrace.table.commit.job_order import backdate_position, read_position
 from headrace.table.commit.job_result import JobEndedError, check_no_result, write_result

@@ -71,7 +71,6 @@ def start_coordinator(
         listen_address=listen,
         state_uri=state,
         is_standby=standby,
-        expects_resubmissions=parent_pid is None,  # A local cluster has no predecessor.
         security=security,
         on_listening=lambda address: click.echo(f"The coordinator is listening on {address}"),
         start_dashboard=partial(serve_dashboard, dashboard, security.token) if dashboard else None,

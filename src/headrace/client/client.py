@@ -6,6 +6,8 @@ import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from headrace.client.job import Job
 from headrace.client.rpc import RpcClient
 from headrace.errors import ConfigurationError, ProtocolError
@@ -31,7 +33,8 @@ class Client:
         token: The cluster token. Default: HEADRACE_TOKEN.
         use_tls: False for a cluster that was started with `--no-tls`.
         connect_timeout_s: How long to wait for a coordinator that has never answered.
-        reconnect_timeout_s: How long to wait for a coordinator that has answered before.
+        reconnect_timeout_s: How long to wait for a coordinator that has answered before, and in
+            `submit` for the stores of the job's manifest and table.
         health_check: Called before each attempt at a request; an exception aborts the request.
     """
 
@@ -72,6 +75,10 @@ class Client:
             retry_errors: Also process the inputs that have an error entry.
             priority: Workers go to the jobs with the highest priority that can use them. Jobs
                 with equal priority get equal shares.
+
+        Raises:
+            StorageError: The manifest or the table was unavailable for `reconnect_timeout_s`. The
+                job does not run.
         """
         spec = pipeline.build_job_spec(limit=limit, retry_errors=retry_errors, priority=priority)
         return self.submit_spec(spec)
@@ -80,11 +87,12 @@ class Client:
         """Queue the result of `Pipeline.build_job_spec`."""
         if message := find_size_error(spec):
             raise ConfigurationError(message)
-        request = SubmitJob(secrets.token_hex(6), spec)
+        request = SubmitJob(secrets.token_hex(6), spec, timeout_s=self._rpc.reconnect_timeout_s)
         reply = self._rpc.send_request(request)
         if not isinstance(reply, JobReply):
             raise ProtocolError(f"expected a JobReply, received {type(reply).__name__}")
-        return Job(self._rpc, request.job_id, SubmitJob(request.job_id, spec, reply.position))
+        submission = replace(request, admission=reply.admission) if reply.admission else None
+        return Job(self._rpc, request.job_id, submission)
 
     def get_job(self, job_id: str) -> Job:
         """Return a handle on a job that any client has submitted. It sends no request."""

@@ -7,8 +7,20 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from headrace.client.output import print_notice
-from headrace.errors import AuthenticationError, ConfigurationError, CoordinatorUnreachableError
-from headrace.protocol.messages.requests import LeaseNotice, Reply, Request, RequestRefused, Term
+from headrace.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    CoordinatorUnreachableError,
+    StorageError,
+)
+from headrace.protocol.messages.requests import (
+    LeaseNotice,
+    Reply,
+    Request,
+    RequestRefused,
+    SubmissionNotice,
+    Term,
+)
 from headrace.protocol.transport.address import parse_address, split_addresses
 from headrace.protocol.transport.blocking import BlockingChannel
 from headrace.protocol.transport.framing import KEEPALIVE_INTERVAL_S, MAX_SILENT_INTERVALS
@@ -38,7 +50,7 @@ class RpcClient:
         self._endpoints = list(map(parse_address, split_addresses(address)))
         self._security = security
         self._timeout_s = connect_timeout_s
-        self._reconnect_timeout_s = reconnect_timeout_s
+        self.reconnect_timeout_s = reconnect_timeout_s
         self._health_check = health_check
 
     def send_request(self, request: Request, deadline: float = math.inf) -> Reply:
@@ -62,9 +74,10 @@ class RpcClient:
                     has_notified = True
                     print_notice(f"waiting for the coordinator at {self._address} ({error})")
             time.sleep(min(max(elapsed_s / 20, _MIN_RETRY_DELAY_S), _MAX_RETRY_DELAY_S))
-        self._timeout_s = self._reconnect_timeout_s
+        self._timeout_s = self.reconnect_timeout_s
         if isinstance(reply, RequestRefused):
-            raise ConfigurationError(reply.message)
+            error_type = StorageError if reply.is_store_unavailable else ConfigurationError
+            raise error_type(reply.message)
         return reply
 
     def _try_endpoints(self, request: Request) -> Reply:
@@ -80,8 +93,10 @@ class RpcClient:
         with self._open_channel(endpoint, HANDSHAKE_TIMEOUT_S) as channel:
             channel.send(request)
             next_probe_s = 0.0
-            while isinstance(reply := _receive_reply(channel), LeaseNotice):
-                if reply.overdue_s and time.monotonic() >= next_probe_s:
+            while isinstance(reply := _receive_reply(channel), LeaseNotice | SubmissionNotice):
+                if isinstance(reply, SubmissionNotice):
+                    print_notice(reply.message)
+                elif reply.overdue_s and time.monotonic() >= next_probe_s:
                     if term := self._find_successor(endpoint, reply.term):
                         channel.send(term)  # It steps down.
                         raise ConnectionError("another coordinator has taken over")

@@ -2,20 +2,20 @@
 
 import math
 
-from msgspec import Struct
+from msgspec import Struct, field
 from pyroaring import BitMap
 
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import (
     MAX_ROW_SHARE,
     MAX_UNREQUESTED_ROW_SHARE,
     CoordinatorMessage,
 )
-from headrace.protocol.messages.job import JobPosition, JobSpec, WorkerSpec
+from headrace.protocol.messages.job import JobSpec, WorkerSpec
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry, OutputFiles, TypeCheck
 from headrace.protocol.messages.requests import Reply
 from headrace.protocol.messages.rewrite import RewriteOutcome
-from headrace.protocol.messages.source import ManifestSource
 from headrace.protocol.messages.status import JobHistory, JobStatus, LogRecord
 from headrace.units import MIB
 
@@ -31,8 +31,8 @@ class JobRecord(Struct, frozen=True):
     spec: JobSpec | None = None
     final_status: JobStatus | None = None
     history: JobHistory | None = None
-    # None once the job has ended, and in the records of earlier releases.
-    position: JobPosition | None = None
+    # None once the job has ended, and in the records of releases before 187154c.
+    admission: Admission | None = field(default=None, name="position")
 
 
 class SendMessage(Struct):
@@ -55,28 +55,26 @@ class CloseConnection(Struct):
     connection_id: int
 
 
-class ReadPosition(Struct):
-    """Complete `position` from the current state of the job's table."""
+class AdmitJob(Struct):
+    """Pin the job's manifest and take its ticket, or wait until `admission` may open the table.
 
+    It has no result once the job has ended or was deleted.
+    """
+
+    sequence_number: int
     job_id: str
     spec: JobSpec
-    position: JobPosition
-
-
-class PinManifest(Struct):
-    """Read the versions of the manifest's files, and with `may_copy` the content of small ones."""
-
-    job_id: str
-    source: ManifestSource
-    may_copy: bool
-    submit_time_s: float | None = None
+    admission: Admission | None = None
+    # Keep the content of small manifest files, and not only their versions.
+    may_copy: bool = True
 
 
 class SaveJob(Struct):
     """Store `record` in place of any record with the same sequence number.
 
     A final status is written until that succeeds. With `table_uri` it is also stored in that table,
-    which this coordinator has opened with `epoch` or not at all, and either copy suffices.
+    which this coordinator has opened with `epoch` or not at all. Except for a failure, either copy
+    suffices.
     """
 
     record: JobRecord
@@ -107,7 +105,7 @@ class OpenRun(Struct):
 
     job_id: str
     spec: JobSpec
-    position: JobPosition
+    admission: Admission
 
 
 class Commit(Struct):
@@ -178,8 +176,7 @@ Command = (
     SendMessage
     | SendLease
     | CloseConnection
-    | ReadPosition
-    | PinManifest
+    | AdmitJob
     | SaveJob
     | SaveHistory
     | LogEvent

@@ -3,13 +3,12 @@
 from msgspec import Struct, field
 from pyroaring import BitMap
 
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import WorkerMessage
-from headrace.protocol.messages.job import JobPosition
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.protocol.messages.requests import Request
 from headrace.protocol.messages.rewrite import ReplacementGroup, RewriteTask
-from headrace.protocol.messages.source import PinnedFile
 from headrace.protocol.messages.status import JobStatus
 
 TICK_INTERVAL_S = 0.1
@@ -94,11 +93,13 @@ class CancellationSaved(TimedEvent):
     job_id: str
 
 
-class PositionRead(TimedEvent):
-    """The result of `ReadPosition`."""
+class JobAdmitted(TimedEvent):
+    """The result of `AdmitJob`."""
 
     job_id: str
-    position: JobPosition
+    admission: Admission
+    # The table has a lower ticket whose job has not ended.
+    follows_unfinished_job: bool = False
 
 
 class ResultFound(TimedEvent):
@@ -174,15 +175,6 @@ class RunFinished(TimedEvent):
     unknown_input_ids: list[str] = []
 
 
-class ManifestPinned(TimedEvent):
-    """The result of `PinManifest`."""
-
-    job_id: str
-    files: list[PinnedFile]
-    # Why `files` may differ from the manifest at `submit_time_s`, or "".
-    staleness_error: str = ""
-
-
 class RunAborted(TimedEvent):
     """The result of `AbortRun`."""
 
@@ -204,10 +196,12 @@ class OperationFailed(TimedEvent):
     is_fenced_by_same_job: bool = False
     # A `TypeCheck` has changed the table, which must be opened again.
     has_retyped_column: bool = False
+    # A later job has opened the table, which is free again if that one ends without a commit.
+    is_table_busy: bool = False
 
 
 JobEvent = (
-    PositionRead
+    JobAdmitted
     | ResultFound
     | RunOpened
     | AuditFinished
@@ -218,7 +212,6 @@ JobEvent = (
     | RewritesRequested
     | CommitFinished
     | RunFinished
-    | ManifestPinned
     | RunAborted
     | OperationFailed
 )

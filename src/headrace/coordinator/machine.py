@@ -21,7 +21,13 @@ from headrace.coordinator.commands import (
 from headrace.coordinator.observer import RunObserver, report_outage
 from headrace.coordinator.run import Run
 from headrace.coordinator.scheduling.allocation import JobDemand, WorkerOffer, allocate_workers
-from headrace.coordinator.scheduling.jobs import Job, JobQueue, Waiter, find_spec_error
+from headrace.coordinator.scheduling.jobs import (
+    NOTICE_DELAY_S,
+    Job,
+    JobQueue,
+    Waiter,
+    find_spec_error,
+)
 from headrace.coordinator.scheduling.membership import describe_unserved_stage
 from headrace.coordinator.worker_registry import OpenJob, Worker, WorkerRegistry
 from headrace.protocol.messages import requests
@@ -36,6 +42,8 @@ from headrace.protocol.messages.status import ClusterStatus, JobHistory, JobStat
 
 # After a restart, workers get this long to report their leases before any input is leased.
 RECOVERY_DELAY_S = 1.5
+# A job that its client submits again waits this long for the clients of lower tickets.
+RESUBMISSION_DELAY_S = 3.0
 # No worker moves for this long after a restart, when each job's share is not yet known.
 RECOVERY_MOVE_DELAY_S = 5.0
 # A worker that has not returned this long after a restart is recorded as lost.
@@ -52,6 +60,7 @@ MAX_REOPEN_COUNT = 3
 
 _OTHER_JOBS = "waiting for workers, which serve earlier jobs or jobs with a higher priority"
 _RESUBMISSIONS = "waiting for clients to submit the jobs of an earlier coordinator again"
+_LATER_JOB = "waiting for a later job, which has opened the table but may still be refused"
 
 
 class Coordinator:
@@ -61,7 +70,6 @@ class Coordinator:
         records: The contents of `--state`. The first event resumes the unfinished jobs.
         unix_offset_s: The Unix time minus the time of events. It is only displayed.
         name: Identifies this coordinator in the history of the jobs that it resumes.
-        expects_resubmissions: Clients may be waiting for the jobs of an earlier coordinator.
     """
 
     def __init__(
@@ -71,10 +79,9 @@ class Coordinator:
         *,
         unix_offset_s: float = 0.0,
         name: str = "a new coordinator",
-        expects_resubmissions: bool = False,
     ) -> None:
-        # A new job that opened its table earlier would fail the jobs of those clients.
-        self._first_open_s = start_time_s + RECOVERY_DELAY_S * expects_resubmissions
+        # Until then, a new job that follows an unfinished one does not open its table.
+        self._first_open_s = start_time_s + RECOVERY_DELAY_S
         self._time_s = self._first_move_s = start_time_s
         self._outbox = Outbox()
         self._queue = JobQueue(records, self._outbox, lambda: self._time_s + unix_offset_s)
@@ -158,7 +165,6 @@ class Coordinator:
                 self._handle_tick()
             case events.StoreUnavailable(_, message):
                 self._report_outage(message)
-                self._queue.stop_awaiting_manifests(message, self._time_s)
             case events.JobSaved(_, job_id, error):
                 self._queue.confirm_save(job_id, error, self._time_s)
                 self._allocate_workers()
@@ -173,7 +179,7 @@ class Coordinator:
         """Tell the jobs whose table or manifest `message` names, or else all open ones."""
         jobs = [job for job in self._queue.jobs.values() if job.is_named_in(message)]
         for job in jobs or [open_job.job for open_job in self._open_jobs.values()]:
-            if job.job_id in self._open_jobs or (job.spec and job.is_reading):
+            if job.job_id in self._open_jobs or (job.spec and job.is_admitting):
                 report_outage(job.history, message)
 
     def _handle_worker_message(self, connection_id: int, message: WorkerMessage) -> OpenJob | None:
@@ -215,19 +221,20 @@ class Coordinator:
                     job.retype_count += 1
                     job.history.record_event("table_changed", event.message)
                     self._reopen_job(job)
+                elif event.is_table_busy:
+                    job.history.record_event("table_changed", _LATER_JOB)
+                    self._reopen_job(job, is_table_busy=True)
                 elif event.is_fenced_by_same_job and job.reopen_count < MAX_REOPEN_COUNT:
                     text = "a previous coordinator opened the table"
                     job.history.record_event("coordinator_changed", text)
                     self._reopen_job(job)
                 else:
                     self._stop_job(job, "failed", event.message)
-            case events.PositionRead():
-                self._queue.set_position(job, event.position, self._time_s)
-                self._allocate_workers()
-            case events.ManifestPinned() if event.staleness_error and job.position.is_manifest_late:
-                self._stop_job(job, "failed", event.staleness_error)
-            case events.ManifestPinned():
-                self._queue.set_manifest_files(job, event.files, self._time_s)
+            case events.JobAdmitted():
+                if event.follows_unfinished_job and not job.has_started:
+                    delayed_s = job.recovery_end_s + RESUBMISSION_DELAY_S
+                    job.earliest_open_s = delayed_s if job.is_recovered else self._first_open_s
+                self._queue.admit_job(job, event.admission, self._time_s)
                 self._allocate_workers()
             case events.ResultFound():
                 job.status, job.fill_status = replace(event.status, state=job.status.state), None
@@ -279,11 +286,9 @@ class Coordinator:
             self._outbox.add_command(SendMessage(connection_id, reply))
 
     def _submit_job(self, connection_id: int, request: requests.SubmitJob) -> None:
-        job = self._queue.submit_job(request.job_id, request.spec, request.position, self._time_s)
-        if not job.is_recovered:
-            job.earliest_open_s = self._first_open_s
-        self._allocate_workers()
-        self._queue.add_waiter(job, Waiter(connection_id, is_submission=True), self._time_s)
+        job = self._queue.submit_job(request, self._time_s)
+        waiter = Waiter(connection_id, self._time_s + NOTICE_DELAY_S, is_submission=True)
+        self._queue.add_waiter(job, waiter, self._time_s)
 
     def _cancel_job(self, connection_id: int, job: Job) -> None:
         self._queue.add_waiter(job, Waiter(connection_id), self._time_s)
@@ -306,7 +311,8 @@ class Coordinator:
         )
         job.find_spare_budget = partial(self._registry.find_spare_budget, job.job_id)
         self._queue.start_job(job)
-        self._outbox.add_command(OpenRun(job.job_id, job.get_spec(), job.position))
+        assert job.admission is not None
+        self._outbox.add_command(OpenRun(job.job_id, job.get_spec(), job.admission))
         return open_job
 
     def _start_run(self, open_job: OpenJob, snapshot: events.RunSnapshot) -> None:
@@ -315,23 +321,30 @@ class Coordinator:
         open_job.run = Run(job, snapshot, self._outbox, self._time_s, recovery_end_s)
         open_job.return_deadline_s = self._time_s + RETURN_TIMEOUT_S
         job.set_state("running")
-        job.epoch = snapshot.epoch
+        job.epoch = 0 if job.get_spec().maintenance else snapshot.epoch
         job.fill_status = partial(_fill_status, open_job)
         for notice in snapshot.notices:
             job.history.record_event("table_changed", notice)
         self._registry.start_run(open_job, self._time_s)
         self._allocate_workers()
 
-    def _reopen_job(self, job: Job) -> None:
+    def _reopen_job(self, job: Job, *, is_table_busy: bool = False) -> None:
         if job.is_cancelled:
             self._stop_job(job, "cancelled", "")
             return
         self._registry.disconnect_workers(self._open_jobs.pop(job.job_id))
         self._outbox.add_command(CloseRun(job.job_id))
-        job.reopen_count += 1
         job.is_recovered, job.recovery_end_s = True, self._time_s + RECOVERY_DELAY_S
-        job.fill_status = None
-        self._open_job(job)
+        if is_table_busy and job.fill_status:
+            job.status = replace(job.fill_status(job.status, self._time_s), worker_count=0)
+        job.fill_status, job.epoch = None, 0
+        if is_table_busy:
+            job.set_state("queued")
+            self._queue.request_admission(job)
+            self._allocate_workers()
+        else:
+            job.reopen_count += 1
+            self._open_job(job)
 
     def _stop_job(self, job: Job, state: JobState, message: str) -> None:
         """End a job that has not succeeded, once its table no longer changes."""
@@ -374,7 +387,6 @@ class Coordinator:
         self._next_allocation_s = self._time_s + max(interval_s, MIN_ALLOCATION_INTERVAL_S)
         if not self._queue.unfinished_jobs:
             return
-        self._queue.request_positions()
         offers = self._registry.list_offers()
         if not (jobs := self._select_jobs(offers)):
             return
@@ -412,11 +424,13 @@ class Coordinator:
 
     def _select_jobs(self, offers: list[WorkerOffer]) -> list[Job]:
         """Return the next job of each table, and note for each job why it would get no worker."""
-        jobs = list(self._queue.unfinished_jobs.values())
+        jobs = [job for job in self._queue.unfinished_jobs.values() if job.admission]
         for job in jobs:
             job.wait_reason = _OTHER_JOBS if offers else ""
             if self._time_s < job.earliest_open_s:
                 job.wait_reason = _RESUBMISSIONS
+            elif job.is_admitting and job.has_started:
+                job.wait_reason = _LATER_JOB
             for stage in job.get_spec().stages if offers else ():
                 if not any(offer.spec.can_run(stage) for offer in offers):
                     job.wait_reason = describe_unserved_stage(stage)
@@ -426,7 +440,7 @@ class Coordinator:
         owner_ids = {uri: job_id for job_id, uri in self._queue.ending_table_uris.items()}
         owner_ids |= {item.job.table_uri: job_id for job_id, item in self._open_jobs.items()}
         priorities: dict[str, int] = {}
-        for job in sorted(jobs, key=lambda job: not job.has_started):
+        for job in sorted(jobs, key=lambda job: (not job.has_started, job.ticket)):
             if (owner_id := owner_ids.setdefault(job.table_uri, job.job_id)) != job.job_id:
                 job.wait_reason = f"waiting for job {owner_id}, which writes the same table"
             priority = job.status.priority

@@ -1,7 +1,6 @@
 """Fixes the content of a job's manifest files at its submission."""
 
 import io
-import os
 from functools import partial
 from typing import BinaryIO
 
@@ -16,8 +15,7 @@ from headrace.sources.versions import (
     is_local,
     remove_query,
 )
-from headrace.storage.failures import retry_while_unavailable
-from headrace.storage.store import open_object, open_store
+from headrace.storage.store import open_object
 from headrace.storage.uri import redact_text
 from headrace.units import KIB
 
@@ -46,24 +44,6 @@ def check_pinned_file(file: PinnedFile) -> None:
             f"{redact_text(remove_query(file.uri))} has changed since the job was submitted. "
             "Submit the job again to process its current rows."
         )
-
-
-def check_unmodified(files: list[PinnedFile], unix_time_s: float) -> None:
-    """Raise `ManifestError` unless the store shows that all `files` predate `unix_time_s`."""
-    uris = [file.uri for file in files]
-    for uri, modified_s in zip(uris, map_files(_read_modification_time, uris), strict=True):
-        if not 0 < modified_s <= unix_time_s:
-            cause = "has been written since" if modified_s else "has no modification time"
-            raise ManifestError(
-                f"{redact_text(remove_query(uri))} was unavailable when the job was submitted, and "
-                f"{cause}. Submit the job again to process its current rows."
-            )
-
-
-def _read_modification_time(uri: str) -> float:
-    if is_local(uri):
-        return os.stat(uri).st_ctime
-    return retry_while_unavailable(lambda: open_store(uri).stat("")).modified_s
 
 
 def _pin_file(patterns_by_uri: dict[str, str], max_bytes: int, uri: str) -> PinnedFile:

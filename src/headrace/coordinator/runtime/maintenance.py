@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from headrace.coordinator import events
 from headrace.coordinator.runtime.run_driver import UNRESOLVED_COMMIT, RunDriver
 from headrace.coordinator.runtime.table_access import COMMITTED_DELETION
-from headrace.protocol.messages.job import Deletion, JobPosition, JobSpec
+from headrace.protocol.messages.admission import Admission
+from headrace.protocol.messages.job import Deletion, JobSpec
 from headrace.storage.uri import redact_input_id
 from headrace.table.commit.deletion import delete_outcomes, describe_deletion
 from headrace.table.commit.job_marker import write_marker
@@ -26,12 +27,12 @@ class MaintenanceDriver(RunDriver):
     """A run without inputs finishes at once, so `finish_run` does all the work."""
 
     _spec: JobSpec
-    _position: JobPosition
+    _admission: Admission
     _commit_guard: CommitGuard | None = None
     _result: events.RunFinished | None = None
 
-    async def open_run(self, spec: JobSpec, position: JobPosition) -> None:
-        self._spec, self._position = spec, position
+    async def open_run(self, spec: JobSpec, admission: Admission) -> None:
+        self._spec, self._admission = spec, admission
         # Each rewrite task has its own epoch. That of the run only must not be 0.
         snapshot = events.RunSnapshot(run_id=f"{self._job_id}-run", input_count=0, epoch=1)
         if not self._stop.is_set():
@@ -58,7 +59,8 @@ class MaintenanceDriver(RunDriver):
         operation, pool = self._spec.maintenance, self.worker_pool.run_tasks
         prepared = PreparedTable(self._spec.table_uri, self._stop, must_exist=True)
         self._commit_guard = prepared.store.commit_guard
-        write_marker(prepared.store, self._job_id, build_marker(prepared.log, self._position))
+        marker = build_marker(prepared.log, self._admission, is_tentative=False)
+        write_marker(prepared.store, self._job_id, marker)
         unknown_ids: list[str] = []
         if isinstance(operation, Deletion):
             deleted_ids = set(list_deleted_ids(prepared.store, self._job_id))

@@ -50,7 +50,6 @@ def run_coordinator(
     state_uri: str | None,
     security: Security,
     is_standby: bool = False,
-    expects_resubmissions: bool = False,
     on_listening: Callable[[str], None] | None = None,
     start_dashboard: Callable[["CoordinatorProcess"], str] | None = None,
 ) -> None:
@@ -60,7 +59,6 @@ def run_coordinator(
         state_uri: Where jobs are kept, so that a restart or a standby resumes them.
         is_standby: Listen only while no other coordinator holds the lease in `state_uri`.
             Otherwise this process takes the lease at once.
-        expects_resubmissions: Let an earlier coordinator's clients submit before new jobs open.
         on_listening: Called with the bound address, each time that this process takes over.
         start_dashboard: Called once, with an object whose status any thread may read. It returns
             the dashboard's address.
@@ -73,9 +71,7 @@ def run_coordinator(
         raise ConfigurationError("--standby needs --state, which holds the lease and the jobs")
 
     async def serve_until_signal() -> None:
-        process = CoordinatorProcess(
-            listen_address, state_uri, security, on_listening, expects_resubmissions
-        )
+        process = CoordinatorProcess(listen_address, state_uri, security, on_listening)
         serving = asyncio.create_task(process.serve_terms(is_standby=is_standby))
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, serving.cancel)
@@ -103,9 +99,7 @@ class CoordinatorProcess:
         state_uri: str | None,
         security: Security,
         on_listening: Callable[[str], None] | None,
-        expects_resubmissions: bool = False,
     ) -> None:
-        self._expects_resubmissions = expects_resubmissions
         self._loop = asyncio.get_running_loop()
         self._listen_address = listen_address
         self._state_uri = state_uri
@@ -167,9 +161,7 @@ class CoordinatorProcess:
                 job_store = JobStore(state)
                 records = await load_records(job_store, thread)
             name = f"the coordinator on {socket.gethostname()}"
-            server = self._server = CoordinatorServer(
-                job_store, records, name, has_standby, self._expects_resubmissions and not records
-            )
+            server = self._server = CoordinatorServer(job_store, records, name, has_standby)
             try:
                 with closing(Listener(sock, self._security, IncomingMessage, server)) as listener:
                     if self._on_listening:

@@ -26,12 +26,14 @@ from headrace.coordinator.commands import (
 from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import GrantLease
-from headrace.protocol.messages.job import InputRecord, JobPosition, JobSpec
+from headrace.protocol.messages.job import InputRecord, JobSpec
 from headrace.protocol.messages.source import ManifestSource
 from headrace.protocol.truncation import omit_long_uri
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.uri import redact_text
+from headrace.table.commit.job_order import TableBusyError
 from headrace.table.commit.job_result import JobEndedError, check_no_result
 from headrace.table.commit.ownership import SameJobFencedError
 from headrace.table.delta.table_store import TableStore
@@ -95,14 +97,14 @@ class RunDriver:
         self._store: TableStore | None = None
         self._operations: set[asyncio.Future[Any]] = set()
 
-    async def open_run(self, spec: JobSpec, position: JobPosition) -> None:
+    async def open_run(self, spec: JobSpec, admission: Admission) -> None:
         if isinstance(spec.source, ManifestSource):
-            spec = replace(spec, source=replace(spec.source, pinned_files=position.manifest_files))
+            spec = replace(spec, source=replace(spec.source, pinned_files=admission.manifest_files))
 
         def open_storage() -> events.RunSnapshot:
             self._check_unfinished(spec)
             self._storage = import_storage_class()(
-                self._job_id, spec, self._stop, self.worker_pool.run_tasks, position
+                self._job_id, spec, self._stop, self.worker_pool.run_tasks, admission
             )
             return self._storage.load_snapshot()
 
@@ -228,13 +230,13 @@ class RunDriver:
         except Exception as error:
             if not self._stop.is_set():
                 self._stop.set()
-                self._handle_event(_build_failure_event(self._job_id, error))
+                self._handle_event(build_failure_event(self._job_id, error))
         finally:
             self._operations.remove(operation)
         return None
 
 
-def _build_failure_event(job_id: str, error: Exception) -> events.JobEvent:
+def build_failure_event(job_id: str, error: Exception) -> events.JobEvent:
     if isinstance(error, JobEndedError):
         return events.ResultFound(time.monotonic(), job_id, error.status)
     is_same_job = isinstance(error, SameJobFencedError)
@@ -244,6 +246,7 @@ def _build_failure_event(job_id: str, error: Exception) -> events.JobEvent:
         describe_error(error),
         is_same_job,
         has_retyped_column=isinstance(error, ColumnRetypedError),
+        is_table_busy=isinstance(error, TableBusyError),
     )
 
 

@@ -19,7 +19,8 @@ from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.replay.job_replay import needs_replay
 from headrace.coordinator.runtime.replay_inputs import ReplayInputs
 from headrace.errors import TableError
-from headrace.protocol.messages.job import InputRecord, JobPosition, JobSpec
+from headrace.protocol.messages.admission import Admission
+from headrace.protocol.messages.job import InputRecord, JobSpec
 from headrace.protocol.messages.outcome import ErrorEntry, TypeCheck
 from headrace.protocol.messages.source import ResultSource
 from headrace.protocol.truncation import OMITTED_URI
@@ -28,11 +29,10 @@ from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_input_id, redact_text, redact_uri
 from headrace.table.commit.committer import Progress, TableCommitter
 from headrace.table.commit.job_marker import write_marker
-from headrace.table.commit.job_order import build_marker, compute_owner, get_last_writer
+from headrace.table.commit.job_order import build_marker
 from headrace.table.commit.manifest_join import ManifestBatch
 from headrace.table.commit.pipelines import PipelineFingerprint, build_refusal
 from headrace.table.commit.preparation import PreparedTable, TablePrefetch
-from headrace.table.commit.record_chain import load_chain
 from headrace.table.maintenance.rewrite_pools import RewritePool
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
@@ -48,7 +48,7 @@ class RunStorage:
         spec: JobSpec,
         stop: threading.Event,
         rewrite_pool: RewritePool | None = None,
-        position: JobPosition | None = None,
+        admission: Admission | None = None,
     ) -> None:
         self._job_id = job_id
         self._spec = spec
@@ -67,13 +67,10 @@ class RunStorage:
                 if self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT:
                     self._find_duplicates()  # A job that this refuses fences no other.
                 _check_other_table(spec, table := prefetch.take_table())
-                if self._duplicates is None and self._may_fence_before_audit(table):
-                    table.delete_probe()
-                    self._find_duplicates()
-                    _check_other_table(spec, table := prefetch.take_table())
             self.store = table.store
-            if position:
-                write_marker(table.store, job_id, build_marker(table.log, position))
+            if admission:
+                marker = build_marker(table.log, admission, is_tentative=True)
+                write_marker(table.store, job_id, marker)
             self.committer = TableCommitter.open(
                 table,
                 job_id=job_id,
@@ -248,15 +245,6 @@ class RunStorage:
 
     def close(self) -> None:
         self._cleanup.close()
-
-    def _may_fence_before_audit(self, table: PreparedTable) -> bool:
-        """Return whether `table` was last opened by another job, with another manifest."""
-        if table.log.state.version < 0:
-            return False
-        if get_last_writer(table.log, None).owner == compute_owner(self._job_id):
-            return False
-        summary = load_chain(table.store, table.log, table.error_table.record_id).summary
-        return summary.manifest_fingerprint != self.manifest.fingerprint
 
     def _find_duplicates(self) -> BitMap:
         if self._duplicates is None:

@@ -18,9 +18,8 @@ from headrace.coordinator.runtime.maintenance import MaintenanceDriver
 from headrace.coordinator.runtime.run_driver import RunDriver
 from headrace.coordinator.runtime.state_driver import StateDriver
 from headrace.coordinator.runtime.table_access import (
+    admit_job,
     fence_coordinators,
-    load_pinned_files,
-    load_position,
     restore_cancellation,
     save_result,
     store_cancellation,
@@ -64,16 +63,9 @@ class CoordinatorServer:
         records: list[commands.JobRecord],
         name: str,
         has_standby: bool,
-        expects_resubmissions: bool = False,
     ) -> None:
         time_s = time.monotonic()
-        self.machine = Coordinator(
-            time_s,
-            records,
-            unix_offset_s=time.time() - time_s,
-            name=name,
-            expects_resubmissions=expects_resubmissions,
-        )
+        self.machine = Coordinator(time_s, records, unix_offset_s=time.time() - time_s, name=name)
         self._loop = asyncio.get_running_loop()
         self._state = StateDriver(job_store)
         self._has_state = job_store is not None
@@ -82,11 +74,10 @@ class CoordinatorServer:
         self._has_sent_notice = False
         # By job id.
         self._drivers: dict[str, RunDriver] = {}
-        # By job id. Setting one ends the read of that job's position.
-        self._position_stops: dict[str, threading.Event] = {}
-        # By sequence number. Setting one ends the attempts to store that job's cancellation.
-        self._cancellation_stops: dict[int, threading.Event] = {}
-        self._pinning_count = 0
+        # By sequence number. Setting one ends that job's admission, or the attempts to store its
+        # cancellation.
+        self._stops: dict[int, threading.Event] = {}
+        self._admission_count = 0
         # By run id.
         self._job_ids: dict[str, str] = {}
         self._connections = ConnectionTable(self._start_task, self._handle_event)
@@ -123,7 +114,7 @@ class CoordinatorServer:
         """Close all connections and runs, and let a standby take over."""
         self._stopped.cancel()
         self._connections.close_all()
-        for stop in (*self._position_stops.values(), *self._cancellation_stops.values()):
+        for stop in self._stops.values():
             stop.set()
         for driver in self._drivers.values():
             self._start_task(driver.close())
@@ -193,7 +184,7 @@ class CoordinatorServer:
     def _divert_outage(self, record: logging.LogRecord) -> bool:
         """Turn the outage notices of any thread into events, which are logged once per outage."""
         if OUTAGE_NOTICE not in (text := record.getMessage()) or not (
-            self._drivers or self._position_stops or self._pinning_count
+            self._drivers or self._admission_count
         ):
             return True
         self._loop.call_soon_threadsafe(
@@ -234,14 +225,10 @@ class CoordinatorServer:
                 self._connections.send_later(connection_id, self._start_task(grants))
             case commands.CloseConnection(connection_id):
                 self._connections.close_connection(connection_id)
-            case commands.ReadPosition():
-                self._position_stops[command.job_id] = stop = threading.Event()
-                self._start_task(self._read_position(command, stop))
-            case commands.PinManifest():
-                self._start_task(self._pin_manifest(command))
+            case commands.AdmitJob(number):
+                self._start_task(self._admit_job(command, self._replace_stop(number)))
             case commands.SaveJob(record) if record.final_status:
-                if record.job_id in self._position_stops:
-                    self._position_stops.pop(record.job_id).set()
+                self._replace_stop(record.sequence_number)
                 self._start_task(
                     self._save_result(command, self._start_task(self._state.save_result(record)))
                 )
@@ -250,16 +237,15 @@ class CoordinatorServer:
             case commands.SaveHistory(number, history):
                 self._start_task(self._state.save_history(number, history))
             case commands.DeleteJob(number):
-                if number in self._cancellation_stops:
-                    self._cancellation_stops.pop(number).set()
+                self._stops.pop(number, threading.Event()).set()
                 self._start_task(self._state.delete_record(number))
             case commands.LogEvent(job_id, record):
                 _log_event(job_id, record)
-            case commands.OpenRun(job_id, spec, position):
+            case commands.OpenRun(job_id, spec, admission):
                 driver_class = MaintenanceDriver if spec.maintenance else RunDriver
                 driver = self._drivers[job_id] = driver_class(job_id, self._handle_run_event)
                 self._connections.add_job(job_id, spec)
-                self._start_task(driver.open_run(spec, position))
+                self._start_task(driver.open_run(spec, admission))
             case commands.Commit(job_id):
                 self._start_task(self._drivers[job_id].commit_outcomes(command))
             case commands.FinishRewrite(job_id, task_id, outcome):
@@ -290,16 +276,15 @@ class CoordinatorServer:
         if not task.cancelled() and (error := task.exception()):
             self._stop_serving(error)
 
-    async def _read_position(self, command: commands.ReadPosition, stop: threading.Event) -> None:
-        event = await load_position(command, stop)
-        if not stop.is_set():
-            self._position_stops.pop(command.job_id, None)
-            self._handle_event(event)
+    def _replace_stop(self, sequence_number: int) -> threading.Event:
+        """Stop the job's previous operation, and return the event that stops its next one."""
+        self._stops.pop(sequence_number, threading.Event()).set()
+        return self._stops.setdefault(sequence_number, threading.Event())
 
-    async def _pin_manifest(self, command: commands.PinManifest) -> None:
-        self._pinning_count += 1
-        self._handle_event(await load_pinned_files(command))
-        self._pinning_count -= 1
+    async def _admit_job(self, command: commands.AdmitJob, stop: threading.Event) -> None:
+        self._admission_count += 1
+        await admit_job(command, stop, self._handle_event)
+        self._admission_count -= 1
 
     async def _abort_run(self, command: commands.AbortRun) -> None:
         driver = self._drivers.get(command.job_id)
@@ -311,7 +296,7 @@ class CoordinatorServer:
     def _restore_cancellation(self, record: commands.JobRecord) -> None:
         """Once `record` is deleted, only the table keeps a waiting client from running the job."""
         if (status := record.final_status) and status.state == "cancelled":
-            stop = self._cancellation_stops[record.sequence_number] = threading.Event()
+            stop = self._replace_stop(record.sequence_number)
             self._start_task(restore_cancellation(status, stop))
 
     async def _save_job(self, record: commands.JobRecord) -> None:
@@ -321,15 +306,24 @@ class CoordinatorServer:
     async def _save_result(
         self, command: commands.SaveJob, state_write: asyncio.Future[None]
     ) -> None:
+        record, status = command.record, command.record.final_status
+        assert status is not None
+        if command.table_uri is None or status.state == "failed":
+            # Only the holder of `--state` records a failure: the job goes on under a successor.
+            await state_write
+            if command.table_uri:
+                end_write = self._start_task(save_result(command))
+                await asyncio.wait([end_write], timeout=SECOND_COPY_TIMEOUT_S)
+            self._handle_event(events.JobSaved(time.monotonic(), record.job_id))
+            return
         table_write = self._start_task(save_result(command))
         writes: list[asyncio.Future[Any]] = [state_write, table_write]
         await asyncio.wait(writes, timeout=SECOND_COPY_TIMEOUT_S)
         await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
         if state_write.done() or not table_write.result():
             await state_write
-        record, status = command.record, command.record.final_status
         if not (table_write.done() and table_write.result()):
-            if not self._has_state and status and status.state == "cancelled":
+            if not self._has_state and status.state == "cancelled":
                 await self._store_cancellation(command)
                 return
             self._restore_cancellation(record)
@@ -338,7 +332,7 @@ class CoordinatorServer:
     async def _store_cancellation(self, command: commands.SaveJob) -> None:
         """End the job at once, but let `cancel` wait until the table has the only durable copy."""
         job_id = command.record.job_id
-        stop = self._cancellation_stops[command.record.sequence_number] = threading.Event()
+        stop = self._replace_stop(command.record.sequence_number)
         self._handle_event(events.JobSaved(time.monotonic(), job_id, _UNSAVED_CANCELLATION))
         await store_cancellation(command, stop)
         self._handle_event(events.CancellationSaved(time.monotonic(), job_id))

@@ -2,28 +2,34 @@
 
 import asyncio
 import logging
-import math
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
 from headrace.coordinator import events
-from headrace.coordinator.commands import AbortRun, PinManifest, ReadPosition, SaveJob
-from headrace.coordinator.runtime.run_driver import describe_error, import_storage_class
+from headrace.coordinator.commands import AbortRun, AdmitJob, SaveJob
+from headrace.coordinator.runtime.run_driver import (
+    build_failure_event,
+    describe_error,
+    import_storage_class,
+)
 from headrace.coordinator.runtime.threads import run_on_new_thread
-from headrace.coordinator.scheduling.jobs import POSITION_TIMEOUT_S
-from headrace.errors import HeadraceError, StorageError
-from headrace.protocol.messages.job import JobPosition
-from headrace.protocol.messages.source import PinnedFile
+from headrace.errors import StorageError
+from headrace.protocol.messages.admission import Admission
+from headrace.protocol.messages.job import Compaction
+from headrace.protocol.messages.source import ManifestSource, PinnedFile
 from headrace.protocol.messages.status import JobStatus
-from headrace.table.commit.job_fence import fence_job
-from headrace.table.commit.job_order import backdate_position, read_position
+from headrace.table.commit.job_order import take_ticket, wait_for_table
+from headrace.table.commit.job_owner import fence_job
 from headrace.table.commit.job_result import (
     list_deleted_ids,
     read_job_totals,
     restore_result,
+    write_end,
     write_result,
 )
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
@@ -38,47 +44,51 @@ _UNFENCED = "the table is unavailable, so commits of an earlier coordinator may 
 _RETRY_TIMEOUT_S, _FENCE_TIMEOUT_S = 3.0, 20.0
 _RETRY_INTERVAL_S = 2.0
 
-
-async def load_position(command: ReadPosition, stop: threading.Event) -> events.JobEvent:
-    """Return the result of `command`. This waits through an outage, until `stop` is set."""
-
-    def read_table() -> JobPosition:
-        store = TableStore(command.spec.table_uri, stop=stop)
-        position = read_position(store, command.position)
-        if time.time() < (position.submit_time_s or 0) + POSITION_TIMEOUT_S / 2:
-            return position  # The submission has not been confirmed yet.
-        return backdate_position(store, command.job_id, position)
-
-    try:
-        position = await run_on_new_thread("headrace-position", read_table)
-    except Exception as error:
-        return events.OperationFailed(time.monotonic(), command.job_id, describe_error(error))
-    return events.PositionRead(time.monotonic(), command.job_id, position)
+# By table URI. A lock is held until its ticket is reported, so that no higher one opens first.
+_ticket_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
 
-async def load_pinned_files(command: PinManifest) -> events.JobEvent:
-    def read_manifest() -> tuple[list[PinnedFile], str]:
+async def admit_job(
+    command: AdmitJob, stop: threading.Event, handle_event: Callable[[events.Event], None]
+) -> None:
+    """Report the result of `command`. This waits through an outage, unless `stop` is set."""
+    job_id, spec, admission = command.job_id, command.spec, command.admission
+
+    def read_manifest() -> list[PinnedFile]:
+        if not isinstance(spec.source, ManifestSource):
+            return []
         import_storage_class()
         from headrace.sources.manifest_files import pin_manifest
-        from headrace.sources.pinning import check_unmodified
 
-        # No submission is confirmed without its manifest before `POSITION_TIMEOUT_S`. Half of
-        # that tolerates a skew of the store's clock in both directions.
-        max_modified_s = (command.submit_time_s or math.inf) + POSITION_TIMEOUT_S / 2
-        files: list[PinnedFile] = []
-        try:
-            files = pin_manifest(command.source, may_copy=command.may_copy)
-            if time.time() > max_modified_s:
-                check_unmodified(files, max_modified_s)
-        except HeadraceError as error:
-            return files, str(error)  # Without `files`, the manifest is read when the job starts.
-        return files, ""
+        return pin_manifest(spec.source, may_copy=command.may_copy)
+
+    def access_table() -> tuple[int, bool]:
+        store = TableStore(spec.table_uri, stop=stop)
+        if admission:
+            # A compaction changes no row, so it cannot undo a later job.
+            is_ordered = admission.ticket and not isinstance(spec.maintenance, Compaction)
+            return 0, bool(is_ordered and wait_for_table(store, job_id, admission.ticket))
+        result = take_ticket(store, job_id, must_exist=bool(spec.maintenance))
+        if stop.is_set():
+            write_end(store, job_id)
+        return result
 
     try:
-        files, message = await run_on_new_thread("headrace-manifest", read_manifest)
+        if admission:
+            _, is_following = await run_on_new_thread("headrace-ticket", access_table)
+        else:
+            files = await run_on_new_thread("headrace-manifest", read_manifest)
+            async with _ticket_locks.setdefault(spec.table_uri, asyncio.Lock()):
+                if stop.is_set():
+                    return
+                ticket, is_following = await run_on_new_thread("headrace-ticket", access_table)
+            admission = Admission(ticket=ticket, manifest_files=files)
+        event: events.JobEvent
+        event = events.JobAdmitted(time.monotonic(), job_id, admission, is_following)
     except Exception as error:
-        return events.OperationFailed(time.monotonic(), command.job_id, describe_error(error))
-    return events.ManifestPinned(time.monotonic(), command.job_id, files, message)
+        event = build_failure_event(job_id, error)
+    if not stop.is_set():
+        handle_event(event)
 
 
 async def fence_coordinators(command: AbortRun, event: events.RunAborted) -> events.RunAborted:
@@ -128,13 +138,15 @@ async def store_cancellation(command: SaveJob, stop: threading.Event) -> None:
 
 
 async def save_result(command: SaveJob) -> bool:
-    """Store the final status in the job's table, and return whether that makes it durable."""
+    """Store the job's end in its table, and return whether that makes its final status durable."""
     status, table_uri = command.record.final_status, command.table_uri
-    if status is None or table_uri is None:
-        return False
+    assert status is not None and table_uri is not None
 
     def write_table() -> bool:
         store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
+        if status.state == "failed":
+            write_end(store, status.job_id, command.epoch)
+            return False
         return write_result(store, status, command.epoch)
 
     try:

@@ -5,7 +5,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
-from headrace.protocol.messages.source import PinnedFile, SourceSpec
+from headrace.protocol.messages.source import SourceSpec
 from headrace.protocol.release import get_release
 
 StageKind = Literal["fetch", "map", "flat_map", "filter", "map_batches", "write"]
@@ -109,23 +109,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     module_archive: bytes = b""
     # What a job without inputs, whose only stage is the write stage, does to its table.
     maintenance: Compaction | Deletion | None = None
-
-
-class JobPosition(Struct, frozen=True, kw_only=True):
-    """A job's position among the writers of its table, and its manifest, as of its submission."""
-
-    # A Unix time of the coordinator, or None if an earlier release did not record it.
-    submit_time_s: float | None
-    # Jobs that were submitted earlier, and may open the table before this one does.
-    predecessor_ids: list[str] = []
-    # The table's epoch, or None until the table has been read.
-    epoch: int | None = None
-    table_id: str | None = None
-    # The digest of the id of the job that has `epoch`.
-    last_owner: int | None = None
-    manifest_files: list[PinnedFile] = []
-    # The submission was confirmed before `manifest_files` could be read.
-    is_manifest_late: bool = False
 
 
 class InputRecord(Struct, array_like=True, gc=False):

@@ -1,9 +1,12 @@
 """Messages between a client and the coordinator. Each request is idempotent and has one reply."""
 
+import math
+
 from msgspec import Struct
 
 from headrace.protocol.codec import encode_message
-from headrace.protocol.messages.job import JobPosition, JobSpec
+from headrace.protocol.messages.admission import Admission
+from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.status import ClusterStatus, JobHistory, JobStatus, LogRecord
 from headrace.protocol.transport.framing import MAX_MESSAGE_BYTES
 from headrace.units import MIB, format_size
@@ -17,8 +20,10 @@ class SubmitJob(Struct, tag=True):
 
     job_id: str
     spec: JobSpec
-    # For a job that a coordinator has forgotten: the `position` in the reply to its submission.
-    position: JobPosition | None = None
+    # For a job that a coordinator has forgotten: the `admission` in the reply to its submission.
+    admission: Admission | None = None
+    # The job is refused unless it has its manifest and its ticket within this time.
+    timeout_s: float = math.inf
 
 
 class GetJob(Struct, tag=True):
@@ -79,9 +84,15 @@ class JobReply(Struct, tag=True):
     logs: list[LogRecord] = []
     next_log_index: int = 0
     # Only in the reply to `SubmitJob`.
-    position: JobPosition | None = None
+    admission: Admission | None = None
     # The job is cancelled, but only the coordinator's memory records that.
     is_cancellation_unsaved: bool = False
+
+
+class SubmissionNotice(Struct, tag=True):
+    """Precedes the reply to a slow `SubmitJob`, and says what that is waiting for."""
+
+    message: str
 
 
 class UnknownJob(Struct, tag=True):
@@ -90,10 +101,11 @@ class UnknownJob(Struct, tag=True):
 
 class RequestRefused(Struct, tag=True):
     message: str
+    is_store_unavailable: bool = False
 
 
 Request = SubmitJob | GetJob | CancelJob | GetCluster | GetHistory
-Reply = JobReply | ClusterStatus | JobHistory | UnknownJob | RequestRefused
+Reply = JobReply | ClusterStatus | JobHistory | UnknownJob | RequestRefused | SubmissionNotice
 
 
 def find_size_error(spec: JobSpec) -> str | None:

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 from headrace.errors import ConfigurationError
 from headrace.protocol.messages.outcome import pack_input_ids
 from headrace.table.commit.deleted_files import record_deleted_files
+from headrace.table.commit.job_result import write_end
 from headrace.table.commit.ownership import Draft, OwnedTable
 from headrace.table.commit.preparation import PreparedTable
 from headrace.table.commit.records import Change, IndexEntry, Outcome
@@ -43,7 +44,10 @@ def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -
 def delete_locally(uri: str, input_ids: list[str]) -> set[str]:
     """Delete the distinct `input_ids` without a cluster, and return those that had an outcome."""
     prepared = PreparedTable(uri, timeout_s=COMMAND_TIMEOUT_S, must_exist=True)
-    return delete_outcomes(prepared, f"delete-{secrets.token_hex(6)}", input_ids)
+    job_id = f"delete-{secrets.token_hex(6)}"
+    deleted_ids = delete_outcomes(prepared, job_id, input_ids)
+    write_end(prepared.store, job_id)
+    return deleted_ids
 
 
 def delete_outcomes(

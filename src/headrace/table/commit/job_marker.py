@@ -2,7 +2,7 @@
 
 It has two uses:
 
-- It records which writers may precede the job, so that the job notices a later one.
+- It gives the ticket of a job id, which is all that the table's records have.
 - A worker that can read it writes to the coordinator's storage. One URI can name different storage
   on two machines: a missing mount, a directory that is not shared, or another S3 endpoint.
 """
@@ -10,52 +10,49 @@ It has two uses:
 import msgspec
 
 from headrace.errors import TableError
-from headrace.storage.failures import (
-    ObjectNotFoundError,
-    StoreAccessError,
-)
+from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
+from headrace.table.commit.job_owner import Writer
 from headrace.table.delta.layout import PROGRESS_DIRECTORY
 from headrace.table.delta.table_store import TableStore
 
-MARKER_DIRECTORY = f"{PROGRESS_DIRECTORY}/jobs"
 
-
-class Marker(msgspec.Struct, frozen=True):
-    # The table's epoch when the job was submitted.
-    epoch: int
-    # The owner digests of the jobs that were submitted earlier, and may have later epochs.
-    predecessors: list[int] = []
-    # The owner digest of `epoch`, if it is known.
+class Marker(msgspec.Struct, frozen=True, omit_defaults=True):
+    ticket: int = 0
+    # A lower ticket may open the table again if this job ends without committing an outcome.
+    is_tentative: bool = False
+    # In place of a ticket, from earlier releases: the table's epoch at the job's submission, the
+    # owner of that epoch, and the owners of the jobs that were queued before this one.
+    epoch: int | None = None
     last_owner: int | None = None
-    # Unix times of the coordinator: of the job's submission, and of the write of this marker.
-    submit_time_s: float | None = None
-    write_time_s: float = 0.0
+    predecessors: list[int] = []
+
+    def precedes_writer(self, writer: Writer, owner: int) -> bool:
+        """Without tickets, return whether `writer` may be later than the job of `owner`."""
+        if self.epoch is None or writer.owner in (0, owner, self.last_owner, *self.predecessors):
+            return False
+        # With another owner, the table was restored from a backup, and has reused its epochs.
+        return writer.epoch > self.epoch or self.last_owner is not None
 
 
 def build_marker_path(job_id: str) -> str:
-    return f"{MARKER_DIRECTORY}/{job_id}"
+    return f"{PROGRESS_DIRECTORY}/jobs/{job_id}"
 
 
-def write_marker(store: TableStore, job_id: str, marker: Marker) -> Marker:
-    """Store `marker` unless the job has one, and return the job's marker."""
-    path, data = build_marker_path(job_id), msgspec.json.encode(marker)
-    if store.put_if_absent(path, data):
-        return marker
-    if stored := read_marker(store, path):
-        return stored
-    store.put(path, data)
-    return marker
+def write_marker(store: TableStore, job_id: str, marker: Marker) -> None:
+    """Store `marker` unless the job has one."""
+    store.put_if_absent(build_marker_path(job_id), msgspec.json.encode(marker))
 
 
-def read_marker(store: TableStore, path: str) -> Marker | None:
-    """Earlier releases wrote only the epoch, or an empty marker, for which this returns None."""
-    if not (stored_data := store.read(path)):
-        return None
+def read_marker(store: TableStore, job_id: str) -> Marker | None:
+    """Releases before 187154c wrote only the epoch, or an empty marker."""
+    path = build_marker_path(job_id)
     try:
-        stored: Marker | int = msgspec.json.decode(stored_data, type=Marker | int)
+        stored: Marker | int = msgspec.json.decode(store.read(path) or b"0", type=Marker | int)
+    except ObjectNotFoundError:
+        return None
     except msgspec.DecodeError as error:
         raise TableError(f"{path} in {store.display_uri} is corrupt: {error}") from error
-    return Marker(stored) if isinstance(stored, int) else stored
+    return Marker(epoch=stored) if isinstance(stored, int) else stored
 
 
 class MarkerCheck:

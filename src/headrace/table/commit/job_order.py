@@ -1,149 +1,180 @@
-"""The order of a table's writers, which is the order of their submission.
+"""The order of a table's jobs and deletions, which is that of their tickets.
 
-A job's `JobPosition` describes the table at its submission. The job may open the table only if
-every writer since then was submitted earlier. It suffices to check the last writer: an earlier job
-has passed the same check from an earlier position.
+A ticket is the next free number in `_headrace/tickets/`, taken with put-if-absent. No number is
+skipped, so a search finds the last one without a listing. See journal/job-tickets.md.
 """
 
-import math
 import time
-from typing import NamedTuple
 
-from msgspec.structs import replace
+import msgspec
 
-from headrace.protocol.messages.job import JobPosition
-from headrace.storage.store import ObjectInfo
+from headrace.errors import FencedError
+from headrace.protocol.messages.admission import Admission
 from headrace.table.commit.error_table import ErrorTable
-from headrace.table.commit.job_marker import MARKER_DIRECTORY, Marker, read_marker
+from headrace.table.commit.job_marker import Marker, read_marker
+from headrace.table.commit.job_owner import Writer, compute_owner, get_last_writer
+from headrace.table.commit.job_result import check_no_result, has_job_ended
 from headrace.table.commit.record_chain import RecordChain, load_chain
-from headrace.table.commit.records import (
-    EPOCH_TRANSACTION,
-    OWNER_TRANSACTION,
-    compute_file_digest,
-    get_record_epoch,
-)
-from headrace.table.delta.actions import Action, build_transaction_action
+from headrace.table.commit.records import get_record_epoch
 from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.layout import PROGRESS_DIRECTORY
 from headrace.table.delta.table_store import TableStore, run_concurrently
 
-# The error of a time that is derived from an object's modification time.
-_STORE_TIME_TOLERANCE_S = 2.0
+# How long a job waits for a later one to commit or end. The later one's coordinator may be gone.
+BUSY_TIMEOUT_S = 600.0
+_POLL_INTERVAL_S = 1.0
 
 
-class Writer(NamedTuple):
-    epoch: int
-    # The digest of its job id, or None if that is unknown.
-    owner: int | None
+class TableBusyError(FencedError):
+    """A later job has opened the table, but has neither committed an outcome nor ended."""
 
 
-def compute_owner(job_id: str) -> int:
-    return compute_file_digest([job_id]) >> 1
+class _Ticket(msgspec.Struct):
+    job_id: str
+    # Every lower ticket had ended or lost the table when this one was taken.
+    first_unfinished: int
 
 
-def build_owner_actions(epoch: int, owner: int) -> list[Action]:
-    return [
-        build_transaction_action(EPOCH_TRANSACTION, epoch),
-        build_transaction_action(OWNER_TRANSACTION, owner),
-    ]
+def take_ticket(store: TableStore, job_id: str, *, must_exist: bool = False) -> tuple[int, bool]:
+    """Return the job's new ticket, and whether a lower one is unfinished."""
+    writer = _load_writer(store, must_exist=must_exist)
+    number = writer.ticket
+    while True:
+        number = _find_last_ticket(store, number) + 1
+        ticket = _Ticket(job_id, _find_first_unfinished(store, writer, number - 1))
+        is_new = store.put_if_absent(_build_path(number), msgspec.json.encode(ticket))
+        if is_new or _read_job_id(store, number) == job_id:  # The reply may have been lost.
+            return number, ticket.first_unfinished < number
 
 
-def get_last_writer(log: DeltaLog, chain: RecordChain | None) -> Writer:
-    """Prefer the log, but use the records if it has lost its transactions or has no owner."""
-    transactions = log.state.transactions
-    epoch, owner = transactions.get(EPOCH_TRANSACTION, 0), transactions.get(OWNER_TRANSACTION)
-    if chain and chain.summary.job_id:
-        record_epoch = get_record_epoch(chain.head_id)
-        if owner is None or epoch < record_epoch:
-            return Writer(record_epoch, compute_owner(chain.summary.job_id))
-    return Writer(epoch, owner)
+def find_unfinished_job(store: TableStore) -> str | None:
+    """Return the id of a job or deletion that is queued or running on the table, or None.
 
-
-def get_last_epoch(log: DeltaLog, chain: RecordChain | None) -> int:
-    record_epoch = get_record_epoch(chain.last_object_id) if chain else 0
-    return max(log.state.transactions.get(EPOCH_TRANSACTION, 0), record_epoch)
-
-
-def read_position(store: TableStore, position: JobPosition) -> JobPosition:
-    """Return `position` with the table's current state. This writes nothing."""
-    log, error_table = DeltaLog(store), ErrorTable(store)
-    run_concurrently([log.refresh, error_table.log.refresh])
-    if log.state.version < 0:
-        return replace(position, epoch=0)
-    table_id = log.get_metadata().id
-    writer = get_last_writer(log, load_chain(store, log, error_table.record_id))
-    return replace(position, epoch=writer.epoch, table_id=table_id, last_owner=writer.owner)
-
-
-def backdate_position(store: TableStore, job_id: str, position: JobPosition) -> JobPosition:
-    """Exclude the last writer from `position` if it has opened the table since the submission.
-
-    This is for a position that was read after the submission had been confirmed. Only the times of
-    the markers can then order the two.
+    One whose coordinator was killed counts until a later one commits. One without a ticket, which
+    an earlier release has submitted, does not count.
     """
-    if position.last_owner in (None, *map(compute_owner, [job_id, *position.predecessor_ids])):
-        return position
-    markers, submit_time_s = _list_markers(store), position.submit_time_s
-    marker = markers.get(position.last_owner)
-    if submit_time_s is None and not (marker and marker.size_bytes == 0):
-        # Only format version 1 recorded no time. Its writers all left an empty marker.
-        submit_time_s = -math.inf
-    elif submit_time_s is None:
-        own_marker = markers.get(compute_owner(job_id))
-        submit_time_s = own_marker.modified_s if own_marker else math.inf
-    if (marker.modified_s if marker else _read_last_record_time(store)) > submit_time_s:
-        return replace(position, epoch=0, last_owner=None)
-    return position
+    writer = _load_writer(store)
+    if _is_unfinished(store, writer, writer.ticket):
+        return _read_job_id(store, writer.ticket)
+    last_number = _find_last_ticket(store, writer.ticket)
+    number = _find_first_unfinished(store, writer, last_number)
+    return _read_job_id(store, number) if number <= last_number else None
 
 
-def build_marker(log: DeltaLog, position: JobPosition) -> Marker:
-    """Return the marker that enforces `position` on the table of `log`."""
-    assert position.epoch is not None
-    is_same_table = log.state.metadata and log.state.metadata.id == position.table_id
+def wait_for_table(store: TableStore, job_id: str, ticket: int) -> bool:
+    """Wait until `check_order` passes, and return whether a lower ticket is unfinished.
+
+    Raises:
+        JobEndedError: The table holds the job's result.
+        FencedError: The job can no longer open the table.
+    """
+    deadline_s = time.monotonic() + BUSY_TIMEOUT_S
+    while True:
+        writer = _load_writer(store)
+        check_no_result(store, job_id)
+        try:
+            _check_ticket(store, writer, job_id, ticket)
+            return _find_first_unfinished(store, writer, ticket - 1) < ticket
+        except TableBusyError as error:
+            if time.monotonic() >= deadline_s or store.stop.wait(_POLL_INTERVAL_S):
+                raise FencedError(str(error)) from None
+
+
+def check_order(
+    store: TableStore, log: DeltaLog, chain: RecordChain | None, job_id: str, marker: Marker
+) -> Writer:
+    """Return the table's last writer, or raise `FencedError` if the job would undo its commits."""
+    writer = _recover_writer(store, log, chain)
+    if marker.ticket:
+        _check_ticket(store, writer, job_id, marker.ticket)
+    elif writer.ticket or marker.precedes_writer(get_last_writer(log), compute_owner(job_id)):
+        raise FencedError(describe_takeover(store, writer))
+    return writer
+
+
+def build_marker(log: DeltaLog, admission: Admission, *, is_tentative: bool) -> Marker:
+    is_same_table = log.state.metadata and log.state.metadata.id == admission.table_id
     return Marker(
-        epoch=position.epoch if is_same_table else 0,
-        predecessors=list(map(compute_owner, position.predecessor_ids)),
-        last_owner=position.last_owner,
-        submit_time_s=position.submit_time_s,
-        write_time_s=time.time(),
+        ticket=admission.ticket,
+        is_tentative=is_tentative,
+        epoch=admission.epoch and (admission.epoch if is_same_table else 0),
+        predecessors=list(map(compute_owner, admission.predecessor_ids)),
+        last_owner=admission.last_owner,
     )
 
 
-def is_later_writer(store: TableStore, writer: Writer, owner: int, marker: Marker) -> bool:
-    """Return whether `writer` may be a later submission than the job of `owner` and `marker`."""
-    if writer.owner in (None, owner, marker.last_owner, *marker.predecessors):
-        return False
-    if writer.epoch <= marker.epoch:
-        # With another owner, the table was restored from a backup, and has reused its epochs.
-        return marker.last_owner is not None
-    return not _was_queued_earlier(store, writer, owner, marker)
+def describe_takeover(store: TableStore, writer: Writer) -> str:
+    return (
+        f"a newer job has taken over {store.display_uri}, or inputs were deleted from it "
+        f"(its epoch is {writer.epoch}). Submit this job again if its manifest is still current."
+    )
 
 
-def _was_queued_earlier(store: TableStore, writer: Writer, owner: int, marker: Marker) -> bool:
-    """Return whether `writer` was waiting in another cluster when the job was submitted.
-
-    The coordinators' clocks must say so, and the store's clock must not contradict them.
-    """
-    markers = _list_markers(store)
-    if marker.submit_time_s is None or not {owner, writer.owner} <= markers.keys():
-        return False
-    own_info, other_info = markers[owner], markers[writer.owner]
-    other = read_marker(store, other_info.path)
-    if other is None or other.submit_time_s is None:
-        return False
-    if other.epoch > marker.epoch or owner in (other.last_owner, *other.predecessors):
-        return False
-    skew_s = marker.write_time_s - own_info.modified_s - other.write_time_s + other_info.modified_s
-    return marker.submit_time_s - other.submit_time_s > max(skew_s - _STORE_TIME_TOLERANCE_S, 0)
+def _check_ticket(store: TableStore, writer: Writer, job_id: str, number: int) -> None:
+    if number < writer.min_ticket:
+        raise FencedError(describe_takeover(store, writer))
+    if _read_job_id(store, number) != job_id:
+        raise FencedError(
+            f"{store.display_uri} was deleted or replaced after this job was submitted: it lacks "
+            f"the job's ticket, {_build_path(number)}. Submit this job again if its manifest is "
+            "still current."
+        )
+    if number < writer.ticket and _is_unfinished(store, writer, writer.ticket):
+        raise TableBusyError(describe_takeover(store, writer))
 
 
-def _list_markers(store: TableStore) -> dict[int | None, ObjectInfo]:
-    """Return the markers by the owner digest of their job."""
-    objects = store.list_objects(MARKER_DIRECTORY)
-    return {compute_owner(info.path.rpartition("/")[2]): info for info in objects}
+def _load_writer(store: TableStore, *, must_exist: bool = False) -> Writer:
+    log, error_table = DeltaLog(store), ErrorTable(store)
+    run_concurrently([log.refresh, error_table.log.refresh])
+    if log.state.version < 0 and not must_exist:
+        return get_last_writer(log)
+    log.get_metadata()  # It refuses another program's table.
+    return _recover_writer(store, log, load_chain(store, log, error_table.record_id))
 
 
-def _read_last_record_time(store: TableStore) -> float:
-    """A deletion by an earlier release has left no marker, but a record."""
-    objects = store.list_objects(PROGRESS_DIRECTORY)
-    return max((info.modified_s for info in objects if info.path.endswith(".record")), default=0.0)
+def _recover_writer(store: TableStore, log: DeltaLog, chain: RecordChain | None) -> Writer:
+    """Prefer the log, but use the records if it has lost its transactions or is older."""
+    writer = get_last_writer(log)
+    if chain and (job_id := chain.summary.job_id):
+        epoch = get_record_epoch(chain.head_id)
+        if writer.epoch < epoch and (marker := read_marker(store, job_id)):
+            ticket = max(marker.ticket, writer.min_ticket)
+            return Writer(epoch, compute_owner(job_id), ticket, ticket)
+    return writer
+
+
+def _find_last_ticket(store: TableStore, number: int) -> int:
+    """Return the last ticket, which is at least `number`, in a logarithmic number of reads."""
+    step = 1
+    while _read_ticket(store, number + step):
+        number, step = number + step, 2 * step
+    while step := step // 2:
+        if _read_ticket(store, number + step):
+            number += step
+    return number
+
+
+def _find_first_unfinished(store: TableStore, writer: Writer, last_number: int) -> int:
+    """Return the lowest unfinished ticket up to `last_number`, or else `last_number + 1`."""
+    last_ticket = _read_ticket(store, last_number)
+    number = max(writer.min_ticket, last_ticket.first_unfinished if last_ticket else 1)
+    while number <= last_number and not _is_unfinished(store, writer, number):
+        number += 1
+    return number
+
+
+def _is_unfinished(store: TableStore, writer: Writer, number: int) -> bool:
+    job_id = _read_job_id(store, number)
+    return job_id is not None and not has_job_ended(store, job_id, writer)
+
+
+def _read_job_id(store: TableStore, number: int) -> str | None:
+    return ticket.job_id if (ticket := _read_ticket(store, number)) else None
+
+
+def _read_ticket(store: TableStore, number: int) -> _Ticket | None:
+    return store.read_json(_build_path(number), _Ticket) if number else None
+
+
+def _build_path(number: int) -> str:
+    return f"{PROGRESS_DIRECTORY}/tickets/{number:010d}"

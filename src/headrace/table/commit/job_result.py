@@ -12,7 +12,7 @@ from headrace.protocol.messages.outcome import unpack_input_ids
 from headrace.protocol.messages.status import JobStatus
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.commit.error_table import ErrorTable
-from headrace.table.commit.job_order import compute_owner, get_last_writer
+from headrace.table.commit.job_owner import Writer, compute_owner, get_last_writer
 from headrace.table.commit.record_chain import RecordChain, load_chain
 from headrace.table.commit.records import EPOCH_TRANSACTION, Outcome
 from headrace.table.delta.delta_log import DeltaLog, load_snapshot
@@ -55,8 +55,29 @@ def write_result(store: TableStore, status: JobStatus, epoch: int) -> bool:
     if status.state == "succeeded":
         return True
     log.refresh()
-    writer = get_last_writer(log, None)
+    writer = get_last_writer(log)
     return writer.owner != compute_owner(status.job_id) or writer.epoch <= epoch
+
+
+def write_end(store: TableStore, job_id: str, epoch: int = 0) -> None:
+    """Record the end of a job that stores no result: a failed one, or a deletion without a cluster.
+
+    Unlike a result, this stops no coordinator. It holds until the job opens the table after
+    `epoch`, which is by default the table's current one.
+    """
+    if not epoch:
+        log = DeltaLog(store)
+        log.refresh()
+        epoch = get_last_writer(log).epoch
+    store.put(f"{_build_path(job_id)}.end", str(epoch).encode())
+
+
+def has_job_ended(store: TableStore, job_id: str, last_writer: Writer) -> bool:
+    if store.read_json(_build_path(job_id), _Result):
+        return True
+    epoch = store.read_json(f"{_build_path(job_id)}.end", int)
+    is_owner = last_writer.owner == compute_owner(job_id)
+    return epoch is not None and not (is_owner and last_writer.epoch > epoch)
 
 
 def restore_result(store: TableStore, status: JobStatus) -> None:

@@ -19,14 +19,14 @@ from headrace.errors import FencedError, TableError
 from headrace.protocol.messages.outcome import DataFile, pack_input_ids, unpack_input_ids
 from headrace.protocol.messages.rewrite import RewriteResult, RewriteTask
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.commit.job_marker import Marker, write_marker
+from headrace.table.commit.job_marker import Marker, read_marker, write_marker
 from headrace.table.commit.job_order import (
-    build_owner_actions,
-    compute_owner,
-    get_last_epoch,
-    get_last_writer,
-    is_later_writer,
+    TableBusyError,
+    check_order,
+    describe_takeover,
+    take_ticket,
 )
+from headrace.table.commit.job_owner import Writer, compute_owner, get_last_epoch, get_last_writer
 from headrace.table.commit.job_result import check_no_result
 from headrace.table.commit.preparation import PreparedTable
 from headrace.table.commit.record_chain import (
@@ -36,9 +36,7 @@ from headrace.table.commit.record_chain import (
     load_later_chain,
 )
 from headrace.table.commit.records import (
-    EPOCH_TRANSACTION,
     OUTPUT_COUNT_TRANSACTION,
-    OWNER_TRANSACTION,
     RECORD_ID_TRANSACTION,
     REPLACEMENT_COUNT_PROPERTY,
     Change,
@@ -106,8 +104,9 @@ class Draft:
 class OwnedTable:
     """A table whose previous owner is fenced.
 
-    The constructor creates the table if there is none. `check_chain` may raise to refuse the table
-    without disturbing a running job. After an exception, close the object and open the table again.
+    The constructor creates the table if there is none, and takes a ticket unless the job has a
+    marker. `check_chain` may raise to refuse the table without disturbing a running job. After an
+    exception, close the object and open the table again.
 
     `read_manifest` yields the inputs that the owner processes if they have no valid outcome.
     Without it, the table is not checked for missing files.
@@ -127,7 +126,6 @@ class OwnedTable:
         self.scratch_directory = scratch_directory or Path(tempfile.gettempdir())
         # What opening and reconciliation have changed in the table, as sentences for its user.
         self.notices: list[str] = []
-        self._owner = compute_owner(job_id)
         pool = rewrite_pool or partial(run_in_threads, self.store, self.scratch_directory)
         self.rewrites = RewriteCache(pool)
         # A log whose live files are those of the index. The first rewrite loads it.
@@ -142,23 +140,28 @@ class OwnedTable:
         version = self.log.state.version
 
         def take_ownership() -> None:
-            marker = write_marker(self.store, job_id, Marker(get_last_epoch(self.log, chain)))
-            self._check_no_later_writer(chain, marker)
+            if (marker := read_marker(self.store, job_id)) is None:
+                marker = Marker(ticket=take_ticket(self.store, job_id)[0])
+                write_marker(self.store, job_id, marker)
+            previous = check_order(self.store, self.log, chain, job_id, marker)
             epoch = 0
             if chain:
                 check_chain(chain)
                 epoch = find_last_epoch(self.store, self.log)
-            while not self._try_claim_epoch(
-                operation, max(epoch, get_last_epoch(self.log, chain)) + 1
-            ):
-                self._check_no_later_writer(chain, marker)
+            while True:
+                epoch = max(epoch, get_last_epoch(self.log, chain))
+                min_ticket = previous.min_ticket if marker.is_tentative else marker.ticket
+                self._writer = Writer(epoch + 1, compute_owner(job_id), marker.ticket, min_ticket)
+                if self._try_claim_epoch(operation):
+                    break
+                previous = check_order(self.store, self.log, chain, job_id, marker)
             check_no_result(self.store, job_id)
 
         repairs = [log.delete_dangling_hint for log in (self.log, self.error_table.log)]
         run_concurrently(
             [self.error_table.create_if_absent, take_ownership, table.delete_probe, *repairs]
         )
-        self.epoch = self.log.state.transactions[EPOCH_TRANSACTION]
+        self.epoch = self._writer.epoch
         # The nonce of this owner's last log entry.
         self._nonce = self.log.state.nonce
         if self.log.state.version > version + 1:
@@ -302,20 +305,8 @@ class OwnedTable:
         """Stop the background processes. This does not access the store."""
         self.upkeep.close()
 
-    def _check_no_later_writer(self, chain: RecordChain | None, marker: Marker) -> None:
-        """Refuse to take the table, which would undo what the later writer has committed."""
-        writer = get_last_writer(self.log, chain)
-        if is_later_writer(self.store, writer, self._owner, marker):
-            raise FencedError(self._describe_takeover(writer.epoch))
-
-    def _describe_takeover(self, epoch: int) -> str:
-        return (
-            f"a newer job has taken over {self.log.display_uri}, or inputs were deleted from it "
-            f"(its epoch is {epoch}). Submit this job again if its manifest is still current."
-        )
-
-    def _try_claim_epoch(self, operation: str, epoch: int) -> bool:
-        """Commit `epoch`, and the format version that stops earlier releases."""
+    def _try_claim_epoch(self, operation: str) -> bool:
+        """Commit the new epoch, and the format version that stops earlier releases."""
         if self.store.stop.is_set():
             raise TableError(f"the job was stopped before it opened {self.log.display_uri}")
         metadata, actions = self.log.state.metadata, []
@@ -325,7 +316,7 @@ class OwnedTable:
             actions = build_create_actions(ENGINE_COLUMNS)
         elif int(self.log.get_metadata().configuration[FORMAT_VERSION_PROPERTY]) < FORMAT_VERSION:
             actions = [build_properties_action(metadata, properties)]
-        return self.log.try_append(operation, [*actions, *build_owner_actions(epoch, self._owner)])
+        return self.log.try_append(operation, [*actions, *self._writer.build_actions()])
 
     def _read_replacement_property(self) -> int:
         return int(self.log.get_metadata().configuration.get(REPLACEMENT_COUNT_PROPERTY, 0))
@@ -422,9 +413,11 @@ class OwnedTable:
             store_check.result()
         summary, version = self.chain.summary, self.log.state.version
         output_count = summary.table_totals.committed_count + count_added_outputs(summary, change)
+        if change.entries or change.errors or change.is_final:
+            self._writer = self._writer._replace(min_ticket=self._writer.ticket)
         actions += [
             *self._build_metadata_actions(draft.schema, change),
-            *build_owner_actions(self.epoch, self._owner),
+            *self._writer.build_actions(),
             build_transaction_action(RECORD_ID_TRANSACTION, record_id),
             build_transaction_action(OUTPUT_COUNT_TRANSACTION, output_count),
         ]
@@ -475,11 +468,13 @@ class OwnedTable:
     def _check_ownership(self) -> None:
         if self.log.state.nonce == self._nonce:
             return
-        epoch = self.log.state.transactions.get(EPOCH_TRANSACTION, 0)
-        if epoch > self.epoch:
-            is_same_job = self.log.state.transactions.get(OWNER_TRANSACTION) == self._owner
-            error_type = SameJobFencedError if is_same_job else FencedError
-            raise error_type(self._describe_takeover(epoch))
+        writer, own = get_last_writer(self.log), self._writer
+        if writer.epoch > self.epoch:
+            message = describe_takeover(self.store, writer)
+            if writer.owner == own.owner:
+                raise SameJobFencedError(message)
+            is_undecided = writer.ticket != own.ticket and writer.min_ticket <= own.ticket
+            raise (TableBusyError if own.ticket and is_undecided else FencedError)(message)
         raise TableError(
             f"the log of {self.log.display_uri} has lost this job's last commit: another program "
             "overwrote it, or a checkpoint omitted its transactions. Run the job again to resume."

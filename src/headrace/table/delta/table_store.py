@@ -9,6 +9,8 @@ from contextlib import contextmanager
 from functools import partial
 from typing import BinaryIO, TypeVar
 
+import msgspec
+
 from headrace.errors import TableError
 from headrace.storage.failures import (
     ObjectExistsError,
@@ -100,6 +102,15 @@ class TableStore:
                 raise
 
         return self._retry(read_once)
+
+    def read_json(self, path: str, object_type: type[T]) -> T | None:
+        """Return the decoded object at `path`, or None if there is none."""
+        try:
+            return msgspec.json.decode(self.read(path), type=object_type)
+        except ObjectNotFoundError:
+            return None
+        except msgspec.DecodeError as error:
+            raise TableError(f"{path} in {self.display_uri} is corrupt: {error}") from error
 
     def read_all(self, paths: Iterable[str]) -> list[bytes]:
         return run_concurrently(partial(self.read, path) for path in paths)

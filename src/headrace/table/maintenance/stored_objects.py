@@ -7,7 +7,7 @@ from itertools import compress
 
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.commit.deleted_files import DELETION_DIRECTORY, read_deleted_ids
-from headrace.table.commit.job_order import get_last_epoch
+from headrace.table.commit.job_owner import get_last_epoch
 from headrace.table.commit.records import RECORD_ID_TRANSACTION, Outcome
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
 from headrace.table.index.search import search_index
