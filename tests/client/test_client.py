@@ -4,10 +4,11 @@ import socket
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 import headrace as hr
 from headrace.client import rpc
-from headrace.protocol.messages.job import JobPosition
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.requests import (
     CancelJob,
     GetJob,
@@ -58,7 +59,7 @@ class ScriptedCoordinator:
 
 def build_reply(state, message="", logs=(), next_log_index=0):
     status = hr.JobStatus(job_id="job", state=state, table_uri="/table", message=message)
-    return JobReply(status, list(logs), next_log_index)
+    return JobReply(status, list(logs), next_log_index, Admission(ticket=1))
 
 
 def test_wait_prints_logs_and_each_new_message_as_text(capsys):
@@ -110,7 +111,7 @@ def test_job_is_resubmitted_to_a_coordinator_that_lost_its_state():
     )
 
     assert coordinator.client.submit(PIPELINE).wait().state == "succeeded"
-    assert coordinator.requests[2] == coordinator.requests[0]
+    assert replace(coordinator.requests[2], admission=None) == coordinator.requests[0]
 
 
 def test_cancelled_job_is_not_resubmitted():
@@ -173,10 +174,10 @@ def test_final_status_outlives_the_coordinators_record():
     assert list(map(type, coordinator.requests)) == [SubmitJob, GetJob, GetJob, GetJob]
 
 
-def test_resubmission_keeps_the_position_of_the_job():
-    position = JobPosition(submit_time_s=1.0, epoch=7)
+def test_resubmission_keeps_the_ticket_of_the_job():
+    admission = Admission(ticket=7)
     coordinator = ScriptedCoordinator(
-        JobReply(build_reply("queued").status, position=position),
+        JobReply(build_reply("queued").status, admission=admission),
         UnknownJob("job"),
         build_reply("queued"),
         build_reply("succeeded"),
@@ -184,7 +185,7 @@ def test_resubmission_keeps_the_position_of_the_job():
 
     coordinator.client.submit(PIPELINE).wait()
 
-    assert coordinator.requests[2].position == position
+    assert coordinator.requests[2].admission == admission
 
 
 def test_expired_wait_raises_timeout_error_without_a_coordinator():

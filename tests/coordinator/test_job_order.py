@@ -5,20 +5,20 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.commit.progress import JobProgress
-from headrace.coordinator.machine import Coordinator
+from headrace.coordinator.machine import RESUBMISSION_DELAY_S
 from headrace.coordinator.scheduling.jobs import (
     MAX_ENDED_JOB_COUNT,
     MAX_TOTAL_PINNED_BYTES,
-    POSITION_TIMEOUT_S,
-    RESUBMISSION_DELAY_S,
 )
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import ReportDrained
-from headrace.protocol.messages.job import JobPosition, StageSpec
+from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.requests import (
     CancelJob,
     GetJob,
     JobReply,
     RequestRefused,
+    SubmissionNotice,
     SubmitJob,
 )
 from headrace.protocol.messages.source import MAX_PINNED_BYTES, ManifestSource, PinnedFile
@@ -41,6 +41,11 @@ def list_states(cluster):
 
 def take_states(cluster):
     return [reply.status.state for reply in cluster.take_messages("client", JobReply)]
+
+
+def resubmit_job(cluster, job_id, ticket, **options):
+    request = SubmitJob(job_id, build_job_spec(**options), Admission(ticket=ticket))
+    cluster.send_message("client", request)
 
 
 @pytest.mark.parametrize(
@@ -66,8 +71,8 @@ def test_job_has_the_priority_of_the_jobs_that_wait_for_it():
     assert list_states(cluster) == ["running", "running", "queued"]
 
 
-@pytest.mark.parametrize("command_type", [commands.ReadPosition, commands.SaveJob])
-def test_job_opens_its_table_only_with_a_saved_position(command_type):
+@pytest.mark.parametrize("command_type", [commands.AdmitJob, commands.SaveJob])
+def test_job_opens_its_table_only_with_a_saved_ticket(command_type):
     cluster = CoordinatorHarness(10)
     cluster.paused_types.add(command_type)
     cluster.submit_job()
@@ -77,102 +82,76 @@ def test_job_opens_its_table_only_with_a_saved_position(command_type):
     cluster.resume_commands()
 
     assert list_states(cluster) == ["running"]
-    assert cluster.records[0].position.epoch == 0
+    assert cluster.records[0].admission.ticket == 1
 
 
-def test_submission_is_confirmed_during_an_outage_of_its_table():
+@pytest.mark.parametrize("uri", ["/table", "http://user:password@127.0.0.1:1/m.csv"])
+def test_submission_is_refused_after_an_outage_of_its_timeout(uri):
     cluster = CoordinatorHarness(10)
-    cluster.paused_types.add(commands.ReadPosition)
-    cluster.submit_job()
-    cluster.advance_time(POSITION_TIMEOUT_S + 1)
+    cluster.submit_job("other", table_uri="/other")
+    cluster.paused_types |= {commands.AdmitJob, commands.DeleteJob}
+    spec = build_job_spec(source=ManifestSource([uri]))
+    cluster.send_message("client", SubmitJob(RUN_ID, spec, timeout_s=20))
+    message = redact_text(f"the store is unavailable: cannot read {uri}: HTTP 503")
+    for _ in range(19):
+        cluster.send_event(events.StoreUnavailable, message)
+        cluster.advance_time(1)
+    [notice] = cluster.take_messages("client", SubmissionNotice)
+    assert message in notice.message and take_states(cluster) == ["queued"]
+    assert "unavailable" not in cluster.get_status("other").message
 
-    assert take_states(cluster) == ["queued"]
-    assert "state of the table" in cluster.get_status().message
-    assert cluster.records[0].position.epoch is None
+    cluster.advance_time(2)
+
+    [refusal] = cluster.take_messages("client", RequestRefused)
+    assert refusal.is_store_unavailable and message in refusal.message
+    assert (list_states(cluster), list(cluster.records)) == (["running"], [0])
+
+
+def test_submission_without_a_ticket_is_withdrawn_when_its_client_disconnects():
+    cluster = CoordinatorHarness(10)
+    cluster.submit_job("confirmed")
+    cluster.paused_types |= {commands.AdmitJob, commands.DeleteJob}
+    cluster.submit_job()
+
+    cluster.send_event(events.ConnectionClosed, cluster.connection_ids["client"])
+
+    assert [job.job_id for job in cluster.machine.get_status().jobs] == ["confirmed"]
+
+
+def test_submission_without_a_ticket_delays_no_job_of_its_table():
+    cluster = CoordinatorHarness(10)
+    cluster.paused_types.add(commands.AdmitJob)
+    cluster.submit_job("slow")
+    cluster.paused_types.clear()
+    cluster.submit_job()
+    assert list_states(cluster) == ["queued", "running"]
 
 
 class PinningHarness(CoordinatorHarness):
+    """It records each `AdmitJob`, and does not answer it."""
+
     def __init__(self):
         super().__init__(10)
         self.requests = []
 
     def _execute_command(self, command):
-        if isinstance(command, commands.PinManifest):
-            self.requests.append(command)
+        if isinstance(command, commands.AdmitJob):
+            return self.requests.append(command)
         return super()._execute_command(command)
 
 
-@pytest.mark.parametrize("bucket", ["inputs", "inputs-old", "inputs/table"])
-def test_submission_waits_for_its_manifest_unless_that_store_is_down(bucket):
-    cluster = PinningHarness()
-    cluster.submit_job(source=ManifestSource(["s3://inputs/m/*.csv"]))
-    cluster.send_event(events.StoreUnavailable, f"cannot list s3://{bucket}/m: HTTP 503")
-    cluster.advance_time(60, step_s=1)
-    assert take_states(cluster) == ["queued"] * (bucket == "inputs")
-
-    cluster.send_event(events.ManifestPinned, RUN_ID, [])
-    assert list_states(cluster) == ["running"]
-
-
-@pytest.mark.parametrize("has_restart", [False, True])
-@pytest.mark.parametrize("table_uri", ["/table", "s3://inputs"])
-def test_job_fails_if_its_manifest_changes_during_an_outage(table_uri, has_restart):
-    cluster = PinningHarness()
-    cluster.submit_job(source=ManifestSource(["s3://inputs/m.csv"]), table_uri=table_uri)
-    cluster.send_event(events.StoreUnavailable, "cannot read s3://inputs/m.csv: HTTP 503")
-    cluster.advance_time(POSITION_TIMEOUT_S + 1)
-    assert take_states(cluster) == ["queued"]
-    if has_restart:
-        cluster.restart_coordinator()
-
-    cluster.send_event(events.ManifestPinned, RUN_ID, [], "overwritten")
-
-    assert (cluster.get_status().state, cluster.get_status().message) == ("failed", "overwritten")
-
-
-def test_submission_outlasts_a_short_outage_of_an_http_manifest():
-    cluster, uri = PinningHarness(), "http://127.0.0.1:1/m.csv"
-    cluster.submit_job(source=ManifestSource([uri]))
-    for _ in range(10):
-        cluster.send_event(events.StoreUnavailable, f"cannot read {uri}: HTTP 503")
-        cluster.advance_time(0.8)
-    assert take_states(cluster) == []
-
-    cluster.send_event(events.ManifestPinned, RUN_ID, [], "it has no modification time")
-
-    assert list_states(cluster) == ["running"]
-
-
-def test_manifests_are_saved_during_an_outage_of_the_table_up_to_a_total_size():
+def test_manifests_are_saved_up_to_a_total_size():
     cluster, job_count = PinningHarness(), MAX_TOTAL_PINNED_BYTES // MAX_PINNED_BYTES + 1
-    cluster.paused_types.add(commands.ReadPosition)
     files = [PinnedFile("/m.csv", "/m.csv", MAX_PINNED_BYTES, "", bytes(MAX_PINNED_BYTES))]
-    for job_id in map(str, range(job_count)):
-        cluster.submit_job(job_id, source=ManifestSource(["/m.csv"]))
-        cluster.send_event(events.ManifestPinned, job_id, files)
-    cluster.advance_time(POSITION_TIMEOUT_S + 1)
+    for index in range(job_count):
+        cluster.submit_job(str(index), source=ManifestSource(["/m.csv"]))
+        admission = Admission(ticket=index + 1, manifest_files=files)
+        cluster.send_event(events.JobAdmitted, str(index), admission)
 
     assert [item.may_copy for item in cluster.requests] == [True] * (job_count - 1) + [False]
-    for _ in range(2):
-        records = cluster.records.values()
-        assert [len(item.position.manifest_files) for item in records] == [1] * job_count
-        cluster.resume_commands()
-
-
-def test_outage_of_a_manifest_is_reported_only_to_its_job():
-    cluster, uri = PinningHarness(), "http://user:password@127.0.0.1:1/m.csv"
-    cluster.submit_job("other", table_uri="/other")
-    cluster.submit_job(source=ManifestSource([uri]))
-    message = redact_text(f"the store is unavailable: cannot read {uri}: HTTP 503")
-    for _ in range(10):
-        cluster.send_event(events.StoreUnavailable, message)
-        cluster.advance_time(1)
-    assert take_states(cluster)[1:] == ["queued"]
-    assert "unavailable" in cluster.get_status().message
-
-    cluster.send_message("client", CancelJob(RUN_ID))
-    cluster.send_event(events.StoreUnavailable, message)
-    assert "unavailable" not in cluster.get_status("other").message
+    assert [item.admission.manifest_files for item in cluster.records.values()] == [
+        files
+    ] * job_count
 
 
 def test_concurrent_submissions_all_copy_their_manifests():
@@ -268,9 +247,8 @@ def test_cancellation_after_a_restart_waits_for_the_fence(job_id):
 def test_jobs_that_are_submitted_again_keep_their_order(arrival_order, has_restart):
     cluster = CoordinatorHarness(10)
     for job_id in arrival_order:
-        predecessor_ids = [key for key in "abc" if key < job_id]
-        position = JobPosition(submit_time_s=0, predecessor_ids=predecessor_ids, epoch=0)
-        cluster.send_message("client", SubmitJob(job_id, build_job_spec(), position))
+        cluster.has_unfinished_ticket = job_id != "a"
+        resubmit_job(cluster, job_id, ticket="abc".index(job_id) + 1)
         cluster.advance_time(0.5)
     if has_restart:
         cluster.restart_coordinator()
@@ -301,14 +279,16 @@ def test_limited_job_counts_the_error_entries_that_it_leaves(field_name):
     assert progress.fill_status(status, 1.0).skipped_error_count == 4
 
 
-def test_new_job_does_not_overtake_one_that_is_submitted_again():
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_new_job_does_not_overtake_one_that_is_submitted_again(has_restart):
     cluster = CoordinatorHarness(10)
-    cluster.machine = Coordinator(0.0, unix_offset_s=100, expects_resubmissions=True)
+    cluster.last_ticket, cluster.has_unfinished_ticket = 1, True
     cluster.submit_job("new")
     cluster.advance_time(1)
 
-    position = JobPosition(submit_time_s=50, epoch=0)
-    cluster.send_message("client", SubmitJob("old", build_job_spec(), position))
+    resubmit_job(cluster, "old", ticket=1)
+    if has_restart:
+        cluster.restart_coordinator()
     cluster.advance_time(5)
     assert list_states(cluster) == ["queued", "running"]
 
@@ -321,9 +301,33 @@ def test_late_resubmission_does_not_block_a_newer_queued_job():
     cluster.advance_time(10)
     cluster.submit_job("new")
 
-    position = JobPosition(submit_time_s=1, epoch=0)
-    cluster.send_message("client", SubmitJob("ended", build_job_spec(stages=TPU_STAGES), position))
+    cluster.paused_types.add(commands.AdmitJob)
+    resubmit_job(cluster, "ended", ticket=1, stages=TPU_STAGES)
+    status = JobStatus(job_id="ended", state="succeeded", table_uri="/table")
+    cluster.send_event(events.ResultFound, "ended", status)
     cluster.connect_worker("b")
     cluster.advance_time(2)
 
-    assert cluster.get_status("new").state == "running"
+    assert list_states(cluster) == ["running", "running", "succeeded"]
+
+
+@pytest.mark.parametrize("is_later_job_refused", [False, True])
+def test_job_that_a_later_one_has_fenced_waits_for_its_verdict(is_later_job_refused):
+    cluster = start_cluster(10, "a")
+    cluster.submit_job("next")
+    cluster.report_bundle("a", [0, 1])
+    cluster.paused_types.add(commands.AdmitJob)
+    cluster.send_event(events.OperationFailed, RUN_ID, "fenced", False, False, True)
+    cluster.connect_worker("b")
+    cluster.advance_time(5)
+    assert list_states(cluster) == ["queued", "queued"]
+    assert "a later job" in cluster.get_status().message
+
+    if is_later_job_refused:
+        cluster.resume_commands()
+    else:
+        cluster.send_event(events.OperationFailed, RUN_ID, "fenced")
+
+    status = cluster.get_status()
+    expected_state = "running" if is_later_job_refused else "failed"
+    assert (status.state, status.committed_count) == (expected_state, 2)

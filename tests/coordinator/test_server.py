@@ -18,12 +18,12 @@ import headrace as hr
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.runtime.fenced_state import FencedState
 from headrace.coordinator.runtime.job_store import JobStore
-from headrace.coordinator.runtime.run_storage import RunStorage
 from headrace.coordinator.runtime.server import CoordinatorServer
 from headrace.coordinator.runtime.state_driver import StateDriver, load_records
 from headrace.coordinator.runtime.threads import SerialThread
-from headrace.errors import FencedError, ManifestError
+from headrace.errors import FencedError
 from headrace.protocol.messages import control, requests
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import Deletion
 from headrace.protocol.messages.source import ItemSource, ManifestSource
@@ -35,7 +35,6 @@ from headrace.table.commit.job_marker import build_marker_path
 from headrace.table.commit.preparation import PreparedTable
 from headrace.units import MIB
 from tests.support.coordinator_harness import build_job_spec, build_worker_spec
-from tests.support.refused_manifest import run_job_after_refused_manifest
 from tests.support.table_jobs import assert_outcomes, start_job, write_bundle
 from tests.support.table_runs import ERROR, TWO_ROWS, TableRun, run_job
 
@@ -381,7 +380,9 @@ def test_cancellation_of_a_recovered_job_fences_and_is_stored_again(tmp_path, st
         await block_other_jobs(tmp_path, address)
         await request_status(address, build_submission(tmp_path, [0]))
         process.kill()
-        superseded_run = TableRun(tmp_path / "table", {"a": TWO_ROWS}, job_id="job")
+        superseded_run = TableRun(
+            tmp_path / "table", {"a": TWO_ROWS}, job_id="job", admission=Admission(ticket=1)
+        )
 
         process, address = start_coordinator()
         assert (await request_status(address, requests.CancelJob("job"))).state == "cancelled"
@@ -469,24 +470,3 @@ def test_refused_write_of_a_result_is_repeated():
     with closing(StateDriver(job_store)) as driver:
         asyncio.run(driver.save_result(JobRecord(0, "job")))
     assert saved_records == [JobRecord(0, "job")]
-
-
-def test_refusal_of_a_large_manifest_fences_no_other_job(tmp_path, monkeypatch):
-    monkeypatch.setattr(
-        "headrace.coordinator.runtime.run_storage.BLOCKING_AUDIT_MAX_INPUT_COUNT", 1
-    )
-    run = TableRun(tmp_path, {"a": TWO_ROWS})
-    (path := tmp_path / "manifest.csv").write_text("id,uri\nb,/1\nb,/2\n")
-    source = ManifestSource([str(path)], "id")
-    spec = build_job_spec(source=source, table_uri=str(tmp_path), on_change="keep")
-    with (
-        pytest.raises(ManifestError),
-        closing(RunStorage("job", spec, threading.Event())) as storage,
-    ):
-        storage.commit_progress()
-    run.finish()
-
-
-def test_refusal_of_a_large_manifest_fails_no_queued_job(tmp_path, monkeypatch):
-    run_job(tmp_path, {"a": TWO_ROWS})
-    run_job_after_refused_manifest(tmp_path, monkeypatch)

@@ -7,13 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from headrace.coordinator.events import ManifestPinned, PositionRead
+from headrace.coordinator.events import Tick
 from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.runtime import fenced_state
 from headrace.coordinator.runtime.fenced_state import LEASE_TIMEOUT_S, FencedState, SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.errors import ConfigurationError
-from headrace.protocol.messages.job import JobPosition
 from headrace.storage.failures import StoreUnavailableError
 from headrace.storage.store import open_store
 
@@ -186,9 +185,7 @@ def test_state_of_format_version_1_opens_repeatedly(tmp_path, open_state):
         records = JobStore(take_over(open_state, tmp_path / "state")).load_records()
 
         machine = Coordinator(0.0, records)
-        position = JobPosition(submit_time_s=None, epoch=0)
-        machine.handle_event(PositionRead(0.0, records[1].job_id, position))
-        machine.handle_event(ManifestPinned(0.0, records[1].job_id, []))
+        machine.handle_event(Tick(0.0))
         ended, unfinished = machine.get_status().jobs
         assert (ended.state, ended.committed_count) == ("succeeded", 7)
         assert (ended.peak_memory_share, ended.stages[0].counters.busy_s) == (0.5, 9)

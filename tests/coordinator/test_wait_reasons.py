@@ -1,12 +1,11 @@
 """A queued job names what it waits for."""
 
-from headrace.coordinator.machine import Coordinator
 from tests.support.coordinator_harness import CoordinatorHarness
 
 
 def test_job_that_waits_for_resubmissions_does_not_blame_other_jobs():
     cluster = CoordinatorHarness(10)
-    cluster.machine = Coordinator(0.0, expects_resubmissions=True)
+    cluster.has_unfinished_ticket = True
     cluster.connect_worker("a")
     cluster.submit_job("new")
     cluster.advance_time(1)

@@ -1,8 +1,8 @@
 """Submissions and cancellations during an outage of the store that they need."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
-from email.utils import formatdate
 
 import pytest
 
@@ -10,7 +10,7 @@ import headrace as hr
 from headrace.errors import StorageError
 from tests.support.fault_cluster import TIMEOUT_S, FaultCluster
 from tests.support.http_server import LoopbackServer
-from tests.support.table_jobs import read_error_ids
+from tests.support.table_jobs import read_columns, read_error_ids
 
 pytestmark = pytest.mark.slow
 
@@ -62,22 +62,40 @@ def test_cancelled_job_counts_the_error_entries_whose_positions_have_moved(tmp_p
         assert job.cancel().error_count == len(read_error_ids(tmp_path / "table")) > 0
 
 
-@pytest.mark.parametrize(
-    ("change", "error"),
-    [("none", None), ("overwrite", "has been written since"), ("unknown", "no modification time")],
-)
-def test_manifest_that_was_unavailable_at_submission_runs_only_unchanged(tmp_path, change, error):
-    status, headers = 503, {"Last-Modified": formatdate(time.time(), usegmt=True)}
-    server = LoopbackServer(lambda request: request.send_body(b"id,uri\na,/a\n", status, headers))
-    with closing(server), hr.LocalCluster(1, memory="512MiB", cpus=1) as cluster:
+@pytest.mark.parametrize("change", ["overwrite", "delete"])
+def test_submission_outlasts_an_outage_and_pins_the_manifest(tmp_path, change):
+    status, body = 503, b"id,uri\na,/a\n"
+    server = LoopbackServer(lambda request: request.send_body(body, status))
+    with (
+        closing(server),
+        hr.LocalCluster(1, memory="512MiB", cpus=1) as cluster,
+        ThreadPoolExecutor(1) as pool,
+    ):
         rows = hr.read_manifest(f"{server.endpoint}/manifest.csv", id_column="id")
-        job = cluster.client.submit(rows.write_delta(tmp_path / "table"))
-        if change != "none":
-            headers["Last-Modified"] = formatdate(usegmt=True) if change == "overwrite" else None
+        submission = pool.submit(cluster.client.submit, rows.write_delta(tmp_path / "table"))
+        assert not wait([submission], timeout=12).done
         status = 200
+        job = submission.result(TIMEOUT_S)
+        status, body = (200, b"id,uri\nb,/b\n") if change == "overwrite" else (404, b"")
 
-        if error:
-            with pytest.raises(hr.JobFailedError, match=error):
-                job.wait(TIMEOUT_S)
-        else:
-            assert job.wait(TIMEOUT_S).committed_count == 1
+        job.wait(TIMEOUT_S)
+    assert read_columns(tmp_path / "table", ["input_id"]) == [("a",)]
+
+
+@pytest.mark.parametrize("store", ["manifest", "table"])
+def test_submission_raises_after_an_outage_of_its_timeout(tmp_path, monkeypatch, capsys, store):
+    server = LoopbackServer(lambda request: request.send_body(b"", 503))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", server.endpoint)
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+    pipeline = hr.from_items([{"input_id": "a"}]).write_delta("s3://bucket/table")
+    if store == "manifest":
+        pipeline = hr.read_manifest(f"{server.endpoint}/m.csv").write_delta(tmp_path / "table")
+    with closing(server), hr.LocalCluster(1, memory="512MiB", cpus=1) as cluster:
+        client = hr.Client(cluster.address, token=cluster.token, reconnect_timeout_s=8)
+
+        with pytest.raises(StorageError, match=r"was not accepted.*503"):
+            client.submit(pipeline)
+
+        assert client.get_cluster_status().jobs == []
+    assert "submitting: " in capsys.readouterr().err

@@ -4,12 +4,12 @@ import itertools
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.protocol.messages import control
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.failure import FailedInput, Failure
 from headrace.protocol.messages.job import JobSpec, StageSpec, WorkerSpec
 from headrace.protocol.messages.outcome import Bundle, pack_input_ids
@@ -86,6 +86,9 @@ class CoordinatorHarness:
         self.time_s = 0.0
         self.table = MemoryTable()
         self.records = {}
+        self.last_ticket = 0
+        # Whether each admitted job has a lower ticket that is unfinished.
+        self.has_unfinished_ticket = False
         self.paused_types = set()
         self.inboxes = defaultdict(list)
         # The positions that each worker believes it holds.
@@ -235,8 +238,12 @@ class CoordinatorHarness:
             case commands.SendLease(connection_id, _, positions):
                 assert positions and not positions.intersect(self.held[self._names[connection_id]])
                 self.held[self._names[connection_id]] |= positions
-            case commands.ReadPosition(job_id, _, position):
-                return events.PositionRead(self.time_s, job_id, replace(position, epoch=0))
+            case commands.AdmitJob(_, job_id, _, admission):
+                self.last_ticket += admission is None
+                admission = admission or Admission(ticket=self.last_ticket)
+                return events.JobAdmitted(
+                    self.time_s, job_id, admission, self.has_unfinished_ticket
+                )
             case commands.AbortRun(job_id):
                 return events.RunAborted(self.time_s, job_id)
             case commands.SaveJob(record):

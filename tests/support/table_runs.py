@@ -20,9 +20,11 @@ from deltalake import DeltaTable
 from headrace.coordinator.commands import Commit
 from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.runtime.run_storage import RunStorage
+from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.job import JobSpec, StageSpec
 from headrace.protocol.messages.outcome import DataFile
 from headrace.protocol.messages.source import ItemSource
+from headrace.table.commit.job_order import take_ticket
 from headrace.table.delta.actions import get_timestamp_ms
 from headrace.table.delta.layout import build_data_path
 from headrace.table.delta.table_store import TableStore
@@ -43,10 +45,17 @@ def compute_outcome(version, model=0):
     return f"error {value}" if row_count is None else [value] * row_count
 
 
+def submit_job(table, job_id=None):
+    """Take a ticket, and return the options with which `TableRun` opens the table for it."""
+    job_id = job_id or uuid.uuid4().hex
+    ticket, _ = take_ticket(TableStore(str(table)), job_id)
+    return {"job_id": job_id, "admission": Admission(ticket=ticket)}
+
+
 class TableRun:
     """An open job. `pending` holds the positions that it has yet to commit."""
 
-    def __init__(self, table, versions, model=0, *, job_id=None, position=None, **options):
+    def __init__(self, table, versions, model=0, *, job_id=None, admission=None, **options):
         job_id = job_id or uuid.uuid4().hex
         self._table, self._model, self._job_id = table, model, job_id
         self._inputs = list(versions.items())
@@ -54,7 +63,7 @@ class TableRun:
         source = ItemSource(list(versions), [""] * len(versions), rows, list(versions.values()))
         stages = [StageSpec(name="embed", kind="map", fingerprint={"code": str(model)})]
         spec = JobSpec(source=source, stages=stages, table_uri=str(table), **options)
-        self.storage = RunStorage(job_id, spec, threading.Event(), position=position)
+        self.storage = RunStorage(job_id, spec, threading.Event(), admission=admission)
         try:
             self.snapshot = self.storage.load_snapshot()
             self.storage.commit_progress()

@@ -1,34 +1,65 @@
 """The store refuses a job that would undo a later submission, and keeps the results of jobs."""
 
-import os
 import shutil
 import threading
-import time
-from contextlib import nullcontext
-from types import SimpleNamespace
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, nullcontext
+from functools import partial
 
+import pyarrow as pa
 import pytest
-from headrace.table.commit.job_fence import fence_job
-from msgspec.structs import replace
+from deltalake import write_deltalake
 
 import headrace as hr
-from headrace.errors import FencedError, TableError
-from headrace.protocol.messages.job import JobPosition, StageSpec
+from headrace.coordinator.runtime import run_storage
+from headrace.errors import FencedError, ManifestError, TableError
+from headrace.protocol.messages.admission import Admission
+from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.source import ManifestSource
+from headrace.storage.backends.local import LocalStore
+from headrace.storage.failures import StoreUnavailableError
+from headrace.table.commit import job_order
 from headrace.table.commit.job_marker import build_marker_path
-from headrace.table.commit.job_order import backdate_position, read_position
-from headrace.table.commit.job_result import JobEndedError, check_no_result, write_result
+from headrace.table.commit.job_order import (
+    TableBusyError,
+    find_unfinished_job,
+    take_ticket,
+    wait_for_table,
+)
+from headrace.table.commit.job_owner import compute_owner, fence_job
+from headrace.table.commit.job_result import JobEndedError, check_no_result, write_end, write_result
 from headrace.table.commit.pipelines import PipelineFingerprint, select_revision
+from headrace.table.delta.actions import build_transaction_action
+from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.table_store import CommitGuard, TableStore
 from headrace.table.maintenance.compaction import compact_table
 from tests.support.coordinator_harness import build_job_spec
-from tests.support.table_runs import THREE_ROWS, TWO_ROWS, TableRun, assert_current, run_job
+from tests.support.table_runs import (
+    THREE_ROWS,
+    TWO_ROWS,
+    TableRun,
+    assert_current,
+    expire_transactions,
+    run_job,
+    submit_job,
+)
 
 OLD, NEW = {"a": TWO_ROWS, "b": TWO_ROWS}, {"a": THREE_ROWS, "b": THREE_ROWS}
 
 
-def submit_job(table, *predecessor_ids):
-    position = JobPosition(submit_time_s=time.time(), predecessor_ids=list(predecessor_ids))
-    return read_position(TableStore(str(table)), position)
+def submit_without_ticket(**fields):
+    """Return the options of a job that an earlier release has saved."""
+    return {"job_id": "saved", "admission": Admission(**fields)}
+
+
+def open_without_ticket(table, job_id):
+    """Commit the epoch of a job of an earlier release, and return the table's id."""
+    log = DeltaLog(TableStore(str(table)))
+    log.refresh()
+    epoch = log.state.transactions["headrace.epoch"] + 1
+    values = {"headrace.epoch": epoch, "headrace.owner": compute_owner(job_id)}
+    assert log.try_append("START JOB", [build_transaction_action(*item) for item in values.items()])
+    return log.get_metadata().id
 
 
 def cancel_job(table, job_id, epoch=0):
@@ -36,40 +67,38 @@ def cancel_job(table, job_id, epoch=0):
     return write_result(TableStore(str(table)), status, epoch)
 
 
+@pytest.mark.parametrize("has_transactions", [False, True])
 @pytest.mark.parametrize("has_table", [False, True])
-def test_job_does_not_replace_the_output_of_a_later_submission(tmp_path, has_table):
+def test_job_does_not_replace_the_output_of_a_later_submission(
+    tmp_path, has_table, has_transactions
+):
     if has_table:
         run_job(tmp_path, OLD)
-    position = submit_job(tmp_path)
-    run_job(tmp_path, NEW, position=submit_job(tmp_path, "earlier"))
+    earlier = submit_job(tmp_path)
+    run_job(tmp_path, NEW, **submit_job(tmp_path))
+    if not has_transactions:
+        expire_transactions(tmp_path)
 
-    with pytest.raises(FencedError):
-        run_job(tmp_path, OLD, job_id="earlier", position=position)
+    with pytest.raises(FencedError, match="a newer job"):
+        run_job(tmp_path, OLD, **earlier)
     assert_current(tmp_path, NEW)
 
 
 def test_job_does_not_undo_a_later_deletion(tmp_path):
     run_job(tmp_path, OLD)
-    position = submit_job(tmp_path)
+    job = submit_job(tmp_path)
     hr.delete_inputs(tmp_path, ["b"])
 
     with pytest.raises(FencedError):
-        run_job(tmp_path, OLD, position=position)
+        run_job(tmp_path, OLD, **job)
     assert_current(tmp_path, {"a": TWO_ROWS})
-
-
-def test_job_follows_its_predecessor(tmp_path):
-    positions = [submit_job(tmp_path), submit_job(tmp_path, "first")]
-    run_job(tmp_path, OLD, job_id="first", position=positions[0])
-    run_job(tmp_path, NEW, position=positions[1])
-    assert_current(tmp_path, NEW)
 
 
 def test_job_follows_a_job_of_another_cluster_that_has_reopened_the_table(tmp_path):
     TableRun(tmp_path, OLD, job_id="other").close()
-    position = submit_job(tmp_path)
+    job = submit_job(tmp_path)
     TableRun(tmp_path, OLD, job_id="other").close()
-    run_job(tmp_path, NEW, position=position)
+    run_job(tmp_path, NEW, **job)
     assert_current(tmp_path, NEW)
 
 
@@ -77,23 +106,141 @@ def test_job_follows_a_job_of_another_cluster_that_has_reopened_the_table(tmp_pa
 def test_queued_jobs_of_two_clusters_run_only_in_submission_order(tmp_path, has_table):
     if has_table:
         run_job(tmp_path, OLD)
-    positions = [replace(submit_job(tmp_path), submit_time_s=time_s) for time_s in (0, 600, 1200)]
-    run_job(tmp_path, OLD, position=positions[0])
-    run_job(tmp_path, NEW, position=positions[2])
+    jobs = [submit_job(tmp_path) for _ in range(3)]
+    run_job(tmp_path, OLD, **jobs[0])
+    run_job(tmp_path, NEW, **jobs[2])
 
     with pytest.raises(FencedError):
-        run_job(tmp_path, OLD, position=positions[1])
+        run_job(tmp_path, OLD, **jobs[1])
     assert_current(tmp_path, NEW)
 
 
-def test_fast_clock_does_not_make_a_job_the_later_submission(tmp_path, monkeypatch):
-    position = replace(submit_job(tmp_path), submit_time_s=time.time() + 3600 - 600)
-    run_job(tmp_path, NEW, position=submit_job(tmp_path))
-    clock = SimpleNamespace(time=lambda: time.time() + 3600)
-    monkeypatch.setattr("headrace.table.commit.job_order.time", clock)
+def test_concurrent_submissions_get_consecutive_tickets(tmp_path):
+    with ThreadPoolExecutor(8) as pool:
+        results = pool.map(partial(take_ticket, TableStore(str(tmp_path))), map(str, range(40)))
+        assert sorted(results) == [(number, number > 1) for number in range(1, 41)]
 
-    with pytest.raises(FencedError):
-        run_job(tmp_path, OLD, position=position)
+
+def test_lost_reply_costs_no_second_ticket(tmp_path, monkeypatch):
+    put_if_absent = LocalStore.put_if_absent
+
+    def lose_reply(*arguments):
+        put_if_absent(*arguments)
+        raise StoreUnavailableError("reset")
+
+    monkeypatch.setattr(LocalStore, "put_if_absent", lose_reply)
+    assert take_ticket(TableStore(str(tmp_path)), "job") == (1, False)
+
+
+@pytest.mark.parametrize("first_unfinished", [1, 1000])
+def test_ticket_takes_few_reads_after_many_jobs_without_a_commit(
+    tmp_path, monkeypatch, first_unfinished
+):
+    (directory := tmp_path / "_headrace/tickets").mkdir(parents=True)
+    for number in range(1, 1001):
+        text = f'{{"job_id": "{number}", "first_unfinished": {min(number, first_unfinished)}}}'
+        (directory / f"{number:010d}").write_text(text)
+    store, paths = TableStore(str(tmp_path)), []
+    write_end(store, "1000")
+    read, list_objects = store.read, store.list_objects
+    monkeypatch.setattr(store, "read", lambda path: paths.append(path) or read(path))
+    monkeypatch.setattr(
+        store,
+        "list_objects",
+        lambda path, **options: paths.append(path) or list_objects(path, **options),
+    )
+
+    assert take_ticket(store, "job") == (1001, first_unfinished == 1)
+
+    assert len(paths) < 30 and not {"_headrace", "_headrace/tickets"} & set(paths)
+
+
+def test_table_of_another_program_gets_no_ticket(tmp_path):
+    write_deltalake(tmp_path, pa.table({"value": [1]}))
+    with pytest.raises(TableError, match="did not create"):
+        submit_job(tmp_path)
+    assert not (tmp_path / "_headrace").exists()
+
+
+def test_job_is_unfinished_until_it_ends_or_a_later_one_commits(tmp_path):
+    store = TableStore(str(tmp_path))
+    assert find_unfinished_job(store) is None
+    jobs = {name: submit_job(tmp_path, name) for name in ("cancelled", "failed", "killed")}
+    assert find_unfinished_job(store) == "cancelled"
+    cancel_job(tmp_path, "cancelled")
+    assert find_unfinished_job(store) == "failed"
+    write_end(store, "failed")
+    assert find_unfinished_job(store) == "killed"
+    TableRun(tmp_path, OLD, **jobs["killed"]).close()
+    assert find_unfinished_job(store) == "killed"
+
+    hr.delete_inputs(tmp_path, ["a"])
+
+    assert find_unfinished_job(store) is None
+
+
+def test_job_is_unfinished_again_once_a_successor_of_its_failed_coordinator_opens_it(tmp_path):
+    store, job = TableStore(str(tmp_path)), submit_job(tmp_path, "job")
+    TableRun(tmp_path, OLD, **job).close()
+    write_end(store, "job")
+    submit_job(tmp_path, "next")
+    cancel_job(tmp_path, "next")
+    assert find_unfinished_job(store) is None
+
+    TableRun(tmp_path, OLD, **job).close()
+
+    assert find_unfinished_job(store) == "job"
+
+
+@pytest.mark.parametrize("has_later_commit", [False, True])
+def test_job_continues_only_after_a_later_one_that_ends_without_a_commit(
+    tmp_path, has_later_commit
+):
+    store, job = TableStore(str(tmp_path)), submit_job(tmp_path, "job")
+    with closing(TableRun(tmp_path, OLD, **job)) as run:
+        run.commit_inputs(1)
+        with closing(TableRun(tmp_path, NEW, **submit_job(tmp_path, "later"))) as later_run:
+            with pytest.raises(TableBusyError):
+                run.commit_inputs(1)
+            with pytest.raises(TableBusyError):
+                run_job(tmp_path, OLD, **job)
+            if has_later_commit:
+                later_run.commit_inputs(2)
+    write_end(store, "later")
+
+    with pytest.raises(FencedError) if has_later_commit else nullcontext():
+        wait_for_table(store, "job", 1)
+    with pytest.raises(FencedError) if has_later_commit else nullcontext():
+        run_job(tmp_path, OLD, **job)
+    assert_current(tmp_path, NEW if has_later_commit else OLD)
+
+
+def test_job_does_not_wait_for_ever_for_a_later_one(tmp_path, monkeypatch):
+    submit_job(tmp_path, "job")
+    TableRun(tmp_path, NEW, **submit_job(tmp_path)).close()
+    monkeypatch.setattr(job_order, "BUSY_TIMEOUT_S", 0)
+
+    with pytest.raises(FencedError, match="a newer job") as error:
+        wait_for_table(TableStore(str(tmp_path)), "job", 1)
+    assert error.type is FencedError
+
+
+@pytest.mark.parametrize("has_table", [False, True])
+def test_refusal_of_a_large_manifest_fails_no_queued_job(tmp_path, monkeypatch, has_table):
+    if has_table:
+        run_job(tmp_path, {"a": TWO_ROWS})
+    monkeypatch.setattr(run_storage, "BLOCKING_AUDIT_MAX_INPUT_COUNT", 1)
+    job, refused = submit_job(tmp_path), submit_job(tmp_path, "refused")
+    (path := tmp_path / "manifest.csv").write_text("id,uri\nb,/1\nb,/2\n")
+    source = ManifestSource([str(path)], "id")
+    spec = build_job_spec(source=source, table_uri=str(tmp_path), on_change="keep")
+    storage = run_storage.RunStorage(spec=spec, stop=threading.Event(), **refused)
+    with pytest.raises(ManifestError), closing(storage):
+        storage.commit_progress()
+    write_end(storage.store, "refused")
+
+    run_job(tmp_path, OLD, **job)
+    assert_current(tmp_path, OLD)
 
 
 def test_job_does_not_undo_a_deletion_from_a_restored_backup(tmp_path):
@@ -101,27 +248,53 @@ def test_job_does_not_undo_a_deletion_from_a_restored_backup(tmp_path):
     run_job(table, OLD)
     shutil.copytree(table, tmp_path / "backup")
     run_job(table, NEW)
-    position = submit_job(table)
+    job = submit_job(table)
     shutil.rmtree(table)
     (tmp_path / "backup").rename(table)
     hr.delete_inputs(table, ["b"])
 
     with pytest.raises(FencedError):
-        run_job(table, OLD, position=position)
+        run_job(table, OLD, **job)
 
 
-@pytest.mark.parametrize("missing_item", ["submit_time", "deletion_marker"])
-def test_job_of_an_earlier_release_does_not_undo_a_deletion(tmp_path, missing_item):
-    run_job(tmp_path, OLD)
+@pytest.mark.parametrize("marker", [None, b"", b"1", b'{"epoch": 1, "write_time_s": 5.0}'])
+def test_job_without_a_ticket_loses_to_a_deletion(tmp_path, marker):
+    run_job(tmp_path, OLD, **submit_without_ticket() | {"job_id": "first"})
+    if marker is not None:
+        (tmp_path / build_marker_path("saved")).write_bytes(marker)
     hr.delete_inputs(tmp_path, ["b"])
-    position = replace(submit_job(tmp_path), submit_time_s=None)
-    if missing_item == "deletion_marker":
-        position = replace(position, submit_time_s=time.time() - 600)
-        next(tmp_path.glob(build_marker_path("delete-*"))).unlink()
-    position = backdate_position(TableStore(str(tmp_path)), "job", position)
 
     with pytest.raises(FencedError):
-        run_job(tmp_path, OLD, position=position)
+        run_job(tmp_path, OLD, **submit_without_ticket())
+    assert_current(tmp_path, {"a": TWO_ROWS})
+
+
+@pytest.mark.parametrize("marker", [b"", b"0", b'{"epoch": 0, "predecessors": [7]}'])
+@pytest.mark.parametrize("last_job_id", ["saved", "later"])
+def test_job_without_a_ticket_keeps_the_check_of_its_marker(tmp_path, marker, last_job_id):
+    TableRun(tmp_path, OLD, **submit_without_ticket()).close()
+    (tmp_path / build_marker_path("saved")).write_bytes(marker)
+    open_without_ticket(tmp_path, last_job_id)
+    submit_job(tmp_path)
+
+    with pytest.raises(FencedError) if last_job_id == "later" else nullcontext():
+        run_job(tmp_path, OLD, **submit_without_ticket())
+        assert_current(tmp_path, OLD)
+
+
+@pytest.mark.parametrize("last_job_id", ["first", "predecessor", "later"])
+def test_queued_job_without_a_ticket_keeps_the_check_of_its_position(tmp_path, last_job_id):
+    run_job(tmp_path, OLD, **submit_without_ticket() | {"job_id": "first"})
+    job = submit_without_ticket(
+        epoch=1,
+        table_id=open_without_ticket(tmp_path, last_job_id),
+        last_owner=compute_owner("first"),
+        predecessor_ids=["predecessor"],
+    )
+
+    with pytest.raises(FencedError) if last_job_id == "later" else nullcontext():
+        run_job(tmp_path, NEW, **job)
+    assert_current(tmp_path, OLD if last_job_id == "later" else NEW)
 
 
 def test_fence_stops_only_an_earlier_coordinator_of_the_same_job(tmp_path):
@@ -183,47 +356,24 @@ def test_success_counts_after_a_compaction_that_preceded_its_result(tmp_path):
         check_no_result(TableStore(str(tmp_path)), "job")
 
 
-def test_position_does_not_carry_over_to_a_new_table_at_the_same_uri(tmp_path):
+def test_ticket_does_not_carry_over_to_a_new_table_at_the_same_uri(tmp_path):
     for _ in range(3):
         run_job(tmp_path / "table", OLD)
-    position = submit_job(tmp_path / "table")
+    job = submit_job(tmp_path / "table")
     (tmp_path / "table").rename(tmp_path / "moved")
     run_job(tmp_path / "table", NEW)
 
-    with pytest.raises(FencedError):
-        run_job(tmp_path / "table", OLD, position=position)
-
-
-@pytest.mark.parametrize("is_writer_later", [False, True])
-def test_position_that_is_read_after_an_outage_excludes_a_later_writer(tmp_path, is_writer_later):
-    run_job(tmp_path, NEW, job_id="writer")
-    position = submit_job(tmp_path)
-    open_time_s = position.submit_time_s + (60 if is_writer_later else -60)
-    os.utime(tmp_path / build_marker_path("writer"), (open_time_s, open_time_s))
-    position = backdate_position(TableStore(str(tmp_path)), "job", position)
-
-    if is_writer_later:
-        with pytest.raises(FencedError):
-            run_job(tmp_path, OLD, position=position)
-    else:
-        run_job(tmp_path, OLD, position=position)
-    assert_current(tmp_path, NEW if is_writer_later else OLD)
-
-
-def test_empty_marker_of_an_earlier_release_is_not_epoch_0(tmp_path):
-    run_job(tmp_path, OLD)
-    (tmp_path / build_marker_path("job")).write_bytes(b"")
-    run_job(tmp_path, NEW, job_id="job", position=submit_job(tmp_path))
-    assert_current(tmp_path, NEW)
+    with pytest.raises(FencedError, match="deleted or replaced"):
+        run_job(tmp_path / "table", OLD, **job)
 
 
 def test_cancelled_job_cannot_open_its_table(tmp_path):
     run_job(tmp_path, NEW)
-    position = submit_job(tmp_path)
+    job = submit_job(tmp_path, "job")
     assert cancel_job(tmp_path, "job")
 
     with pytest.raises(JobEndedError, match="cancelled"):
-        run_job(tmp_path, OLD, job_id="job", position=position)
+        run_job(tmp_path, OLD, **job)
     assert_current(tmp_path, NEW)
 
 
