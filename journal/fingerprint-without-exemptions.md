@@ -21,7 +21,7 @@ Whether two programs are equivalent is undecidable, so some needless refusals mu
 
 ## Decisions within the walk
 
-- **One part for each name:** a variable, an argument, a default, and an attribute of a class, of the stage or of a user's object in a variable. Omitting one
+- **One part for each name:** a variable, an argument, a default, an attribute of a class, and two levels of the members of a user's object or a small dict. Omitting one
   then changes no other digest, so a name can be added to an existing table.
 - **An omission needs a proof within one function.** All its uses of a dict are lookups, or all its uses of a module or namespace read constant attributes. The earlier
   analysis matched names across all functions and followed callees. The price is that `self.table = table` counts as a use of the order.
@@ -33,7 +33,7 @@ Whether two programs are equivalent is undecidable, so some needless refusals mu
 
 ## Measurements
 
-Each of 30 programs was fingerprinted in two processes, with another hash seed and directory, and with `take` in the second: timm, DINOv2, four tokenizers,
+Each of 40 programs was fingerprinted in two processes, with another hash seed and directory, and with `take` in the second: timm, DINOv2, three tokenizers,
 two `transformers` pipelines, torchvision transforms, `torch.compile`, ONNX Runtime, scikit-learn, Numba, pydantic, data frames, and the clients of requests, httpx, boto3, OpenAI
 and SQLAlchemy. Models had a cold cache in the first, and a warm, moved one in the second. All digests were equal. The only attribute that is ignored is `_original_object_hash` of `transformers`.
 
@@ -46,6 +46,9 @@ Seconds of `build_job_spec`, six runs in two alternating processes on four share
 | DINOv2-small | 0.64 to 1.04 | 0.75 to 1.19 |
 | A dict of a million keys | 1.9 to 2.3 | 2.2 to 2.5 |
 
+Fourteen scripts wrote a table with each of the four releases, and were then resumed twice, the second time from a moved directory and after `take`. 52 of the 56 passed.
+Release 477185e could not send one script, and three tables of 52cf5c4 refused theirs: an iterated dict, a lock and a `ConfigParser`.
+
 All 41 test programs match the digests of a55ee90 and 187154c. Nine differ from those of 52cf5c4, as they have since a55ee90, and so does a library's object.
 A third walk with the internals of such objects matched 5 of 16 programs that hold one, and no torch model or lock. It was not kept: the upgrade step would remain, and every job would pay for it.
 
@@ -53,9 +56,11 @@ A third walk with the internals of such objects matched 5 of 16 programs that ho
 
 - Hashing each variable once, wherever it is read, missed a choice among closures with equal code: `selected = PRESETS[1]` beside `PRESETS`. The reader now includes the value's index within its part.
 - One key for the part `code` of all stages let the second stage of a pipeline discard what `take` had recorded for the first.
+- Naming only whole variables seemed enough. An independent test showed that a configuration with a run's id then had to be omitted with all its settings, and that the refusal for a dict's order offered to omit its content.
 - The order of a library's dicts was expected to follow the hash seed, and to need exceptions. It did in none of the programs.
 
 ## Limits
 
-The first job after the upgrade compares only the earlier digests. A library's object can differ after an upgrade of that library or of Python, as `ConfigParser`, `ZoneInfo` and
+A job compares only the earlier digests until one has committed an output: a job without work is not replayed, so it cannot vouch for the new ones.
+Both walks have to stay, so the change removed no net code. A library's object can differ after an upgrade of that library or of Python, as `ConfigParser`, `ZoneInfo` and
 pydantic's fields do between 3.11 and 3.15. A setting that is today's date in each run passes as a start time.
