@@ -15,7 +15,6 @@ from headrace.protocol.messages.observation import (
     FileDigest,
     FileRole,
     Observation,
-    ObservationKey,
     is_volatile,
 )
 from headrace.protocol.status_cell import BACKOFF
@@ -41,12 +40,14 @@ class OpenedFile(NamedTuple):
     # What identifies it in a call: `normal_path`, or a path relative to the worker's directory.
     name: str
     is_read: bool
+    is_writable: bool
 
 
 class _LoadedFile(NamedTuple):
     path: str
     stamp: Stamp
     digest: asyncio.Future[str | None]
+    is_writable: bool
 
 
 class ExecutorObserver:
@@ -106,7 +107,7 @@ class ExecutorObserver:
             return None
         name = os.path.normpath(os.fsdecode(call.name))
         name = name if call.directory == self._directory else normal_path
-        return OpenedFile(offset, path, normal_path, name, is_read)
+        return OpenedFile(offset, path, normal_path, name, is_read, bool(call.flags & os.O_ACCMODE))
 
     async def check_file(self, file: OpenedFile, inputs: list[RunningInput]) -> bool:
         """Return True once the open may proceed, or False if the executor must be replaced."""
@@ -117,7 +118,7 @@ class ExecutorObserver:
         elif not self.is_constructed:
             await self._load_file(file)
         elif loaded := self._find_loaded_file(file.normal_path):
-            return await self._is_unchanged(loaded)
+            return await self._select_role(loaded, uses_network=False) is not None
         elif not any({item.uri, item.input_id} & {file.path, file.normal_path} for item in inputs):
             await self._check_call_file(file, inputs)
         return True
@@ -163,7 +164,7 @@ class ExecutorObserver:
         # The first stamp of a file that is older than the run shows whether it changes.
         if stamp and stamp.size_bytes and (not loaded or self._run.is_written_in_run(loaded.stamp)):
             digest = asyncio.ensure_future(self._files.compute_digest(file.path, stamp))
-            self._loaded_files[key] = _LoadedFile(file.path, stamp, digest)
+            self._loaded_files[key] = _LoadedFile(file.path, stamp, digest, file.is_writable)
             if self._run.is_written_in_run(stamp):  # The constructor may delete it soon.
                 await self._wait_for_digest(digest)
 
@@ -171,19 +172,21 @@ class ExecutorObserver:
         files = (self._loaded_files.get((offset, normal_path)) for offset in self._user_offsets)
         return next(filter(None, files), None)
 
-    async def _is_unchanged(self, loaded: _LoadedFile) -> bool:
-        is_scratch_file = self._run.is_written_in_run(loaded.stamp)
-        return is_scratch_file or await self._read_stamp(loaded.path) == loaded.stamp
+    async def _select_role(self, loaded: _LoadedFile, uses_network: bool) -> FileRole | None:
+        """Return None if another process has changed the file since the constructor opened it."""
+        if self._run.is_written_in_run(loaded.stamp):
+            return "download" if uses_network and not loaded.is_writable else "optional"
+        if await self._read_stamp(loaded.path) == loaded.stamp:
+            return "required"
+        return "optional" if loaded.is_writable else None
 
     async def _list_digests(self, offset: int, uses_network: bool) -> list[FileDigest] | None:
         files = []
-        written_role: FileRole = "download" if uses_network else "optional"
         for key, loaded in list(self._loaded_files.items()):
             if key[0] == offset:
                 digest = await self._wait_for_digest(loaded.digest)
-                if not await self._is_unchanged(loaded):
+                if (role := await self._select_role(loaded, uses_network)) is None:
                     return None
-                role = written_role if self._run.is_written_in_run(loaded.stamp) else "required"
                 files += [FileDigest(key[1], digest, role)] if digest else []
         # A later construction may read these, as it does with a warm cache.
         for key, path in list(self._created_paths.items()):
@@ -200,7 +203,7 @@ class ExecutorObserver:
             observation = self._run.narrow_readers(observation)
             if not self._run.can_record(observation):
                 return
-        if not (digest := await self._read_digest(file.path, observation.key)):
+        if not (digest := await self._read_digest(file.path, observation)):
             return
         if self._run.get_known_value(observation.key) not in (None, digest):
             # Only an input that gets a new outcome may have changed with its file.
@@ -208,11 +211,11 @@ class ExecutorObserver:
             observation = replace(observation, readers=readers)
         await self._wait_for_acceptance([replace(observation, value=digest)])
 
-    async def _read_digest(self, path: str, key: ObservationKey) -> str | None:
+    async def _read_digest(self, path: str, observation: Observation) -> str | None:
         """Return None for a scratch file, and for one that is missing or unreadable."""
         previous_stamp = None
         while (stamp := await self._read_stamp(path)) and stamp != previous_stamp:
-            if self._run.is_scratch_file(key, stamp):
+            if self._run.is_scratch_file(observation, stamp):
                 break
             if digest := await self._wait_for_digest(self._files.compute_digest(path, stamp)):
                 return digest

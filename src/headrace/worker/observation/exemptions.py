@@ -18,10 +18,11 @@ _SYSTEM_CACHES = ("/var/cache/fontconfig", "/var/cache/ldconfig")
 # Users keep their own files in these parts of the system's directories.
 _USER_PATHS = ("/dev/shm", "/run/media", "/run/user", "/usr/src")
 _INSTALLATION_NAMES = ("bin", "etc", "include", "lib", "lib64", "share", "ssl", "pyvenv.cfg")
+# Credentials, settings, the caches of compilers and fonts, and the telemetry of ONNX Runtime.
 _HOME_NAMES = (
-    *(".aws", ".azure", ".boto", ".config/gcloud", ".huggingface", ".kube", ".netrc", ".ssh"),
+    *(".aws", ".azure", ".config", ".huggingface", ".kube", ".ssh"),
     *(".cache/fontconfig", ".cache/matplotlib", ".cache/numba", ".cache/torch/kernels"),
-    *(".nv", ".triton"),
+    *(".cache/Microsoft", ".keras/keras.json", ".nv", ".triton"),
 )
 # Each holds the path of credentials, or of the cache of a compiler.
 _PATH_VARIABLES = (
@@ -36,6 +37,10 @@ _HUGGING_FACE_NAMES = ("stored_tokens", "token", "xet")
 _EXEMPT_PATTERN = re.compile(
     # Modules, shared libraries and the metadata of distributions.
     r"\.(py|pyc|so(\.\d+)*)$|/__pycache__/|\.(dist|egg)-info/"
+    # Hidden files, in which tools keep the state of one machine or checkout.
+    r"|/\.[^/]*$|/\.git/"
+    # The lock and rollback files of SQLite.
+    r"|\.\w+-(shm|journal)$"
     # What the Hugging Face cache knows about a repository, as opposed to its files.
     r"|/(models|datasets|spaces)--[^/]+/(?!snapshots/|blobs/)"
 )

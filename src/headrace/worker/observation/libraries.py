@@ -63,7 +63,9 @@ def find_library(module_name: str) -> Library | None:
         with suppress(OSError):
             if path := _find_module(directory.path / relative_path):
                 owner = directory.find_owner(str(path.relative_to(directory.path)))
-                return owner or Library(module_name, f"source {compute_source_digest(path)}")
+                if owner or path.name.endswith(tuple(EXTENSION_SUFFIXES)):
+                    return owner  # Each machine may have compiled its own extension.
+                return Library(module_name, f"source {compute_source_digest(path)}")
     return None
 
 
@@ -91,7 +93,10 @@ def _list_directories() -> list[_Directory]:
     # Executors have the same search path, without the directory of the worker's own script.
     for path in sys.path[not sys.flags.safe_path :]:
         with suppress(OSError):
-            directories.append(_read_directory(os.path.abspath(path), os.stat(path).st_mtime_ns))
+            if path != os.path.dirname(os.__file__):
+                directories.append(
+                    _read_directory(os.path.abspath(path), os.stat(path).st_mtime_ns)
+                )
     return directories
 
 

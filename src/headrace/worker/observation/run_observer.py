@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import os
+import re
 import time
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Coroutine, Iterable
@@ -22,11 +23,14 @@ from headrace.worker.observation.file_reader import FileReader, Stamp, read_stam
 from headrace.worker.observation.libraries import find_library
 
 _MAX_RECENT_FILE_COUNT = 4096
+# In the Hugging Face cache, the path of a file depends on the machine and on the commit.
+_SNAPSHOT_PATTERN = re.compile(r".*/(models--[^/]+/)snapshots/[^/]+/")
 
 
 def describe_file(stage_index: int, name: str) -> Observation:
     """Return the observation of the file that a call opens as `name`, as yet without a value."""
-    identifier = hashlib.sha256(os.fsencode(name)).hexdigest()[:24]
+    stable_name = _SNAPSHOT_PATTERN.sub(r"\1", name)
+    identifier = hashlib.sha256(os.fsencode(stable_name)).hexdigest()[:24]
     return Observation(stage_index, "file", identifier, name)
 
 
@@ -79,9 +83,11 @@ class RunObserver:
     def is_written_in_run(self, stamp: Stamp) -> bool:
         return stamp.changed_ns >= self._start_ns
 
-    def is_scratch_file(self, key: ObservationKey, stamp: Stamp) -> bool:
+    def is_scratch_file(self, observation: Observation, stamp: Stamp) -> bool:
         """Return whether a file of a call is unknown, and is empty or was written in the run."""
-        return key not in self._known and (not stamp.size_bytes or self.is_written_in_run(stamp))
+        if observation.key in self._known or _SNAPSHOT_PATTERN.match(observation.name):
+            return False
+        return not stamp.size_bytes or self.is_written_in_run(stamp)
 
     def get_known_value(self, key: ObservationKey) -> str | None:
         return self._known[key].value if key in self._known else None
@@ -182,7 +188,7 @@ class RunObserver:
         for query in queries:
             if query.kind == "file":
                 stamp = await self.files.run_call(partial(read_stamp, query.name))
-                if not stamp or self.is_scratch_file(query.key, stamp):
+                if not stamp or self.is_scratch_file(query, stamp):
                     continue
                 if digest := await self.files.compute_digest(query.name, stamp):
                     observed.append(replace(query, value=digest, readers=None))
