@@ -1,4 +1,4 @@
-"""A job runs committed inputs again, and notices changes that no fingerprint can see."""
+"""A job runs committed inputs again, and notices changes that no fingerprint or file shows."""
 
 import datetime
 import functools
@@ -19,6 +19,7 @@ import headrace as hr
 from headrace.table.delta.table_store import TableStore
 from headrace.table.maintenance.compaction import compact_table
 from headrace.table.replay.stored_inputs import read_stored_inputs, write_current_inputs
+from tests.support.service_value import ServiceValue
 
 
 @pytest.fixture(scope="module")
@@ -28,10 +29,10 @@ def cluster():
 
 
 @pytest.fixture
-def weights_path(tmp_path):
-    path = tmp_path / "weights"
-    path.write_text("2")
-    return path
+def weights(tmp_path):
+    value = ServiceValue(tmp_path / "weights")
+    value.write_text("2")
+    return value
 
 
 @pytest.fixture
@@ -50,10 +51,10 @@ def run_job(cluster, table_path):
 
 
 @pytest.fixture
-def embed_clip(weights_path):
+def embed_clip(weights):
     def embed_clip(row):
         for _ in range(3):
-            yield {"scale": (scale := float(weights_path.read_text())), "vector": np.full(4, scale)}
+            yield {"scale": (scale := float(weights.read_text())), "vector": np.full(4, scale)}
 
     return embed_clip
 
@@ -64,23 +65,23 @@ def count_scales(table_path):
 
 
 def test_new_weights_are_refused_and_the_old_ones_still_resume(
-    run_job, embed_clip, weights_path, table_path
+    run_job, embed_clip, weights, table_path
 ):
     run_job(embed_clip, 4)
-    weights_path.write_text("3")
+    weights.write_text("3")
 
     with pytest.raises(hr.JobFailedError, match=r"another pipeline.*'vector' of input '\d'.* 33%"):
         run_job(embed_clip, 6)
 
     assert count_scales(table_path) == {2: 12}
-    weights_path.write_text("2.01")
+    weights.write_text("2.01")
     assert run_job(embed_clip, 6).committed_count == 2
     assert count_scales(table_path) == {2: 12, 2.01: 6}
 
 
-def test_reprocess_repairs_a_mistaken_keep(run_job, embed_clip, weights_path, table_path):
+def test_reprocess_repairs_a_mistaken_keep(run_job, embed_clip, weights, table_path):
     run_job(embed_clip, 1)
-    weights_path.write_text("3")
+    weights.write_text("3")
     run_job(embed_clip, 100, on_change="keep")
     run_job(embed_clip, 101)
     assert count_scales(table_path) == {2: 3, 3: 300}
@@ -91,40 +92,40 @@ def test_reprocess_repairs_a_mistaken_keep(run_job, embed_clip, weights_path, ta
     assert run_job(embed_clip, 101, on_change="reprocess").committed_count == 0
 
 
-def test_keep_without_work_does_not_disable_the_next_replay(run_job, embed_clip, weights_path):
+def test_keep_without_work_does_not_disable_the_next_replay(run_job, embed_clip, weights):
     run_job(embed_clip, 2)
     run_job(embed_clip, 2, on_change="keep")
-    weights_path.write_text("3")
+    weights.write_text("3")
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job(embed_clip, 3)
 
 
-def test_random_and_volatile_columns_are_ignored_but_hide_no_other(run_job, weights_path, tmp_path):
-    date_path = tmp_path / "date"
+def test_random_and_volatile_columns_are_ignored_but_hide_no_other(run_job, weights, tmp_path):
+    date_value = ServiceValue(tmp_path / "date")
 
     def label_clip(row):
-        labels = {"scale": weights_path.read_text(), "date": date_path.read_text()}
+        labels = {"scale": weights.read_text(), "date": date_value.read_text()}
         response = {"request": uuid.uuid4().hex, "scale": labels.pop("scale")}
         yield labels | {"response": response, "executor": os.getpid()}
 
     for input_count in (3, 4):
-        date_path.write_text(f"week {input_count}")
+        date_value.write_text(f"week {input_count}")
         status = run_job(label_clip, input_count, volatile_columns=["date"])
     assert (status.committed_count, status.message) == (1, "")
 
-    weights_path.write_text("3")
+    weights.write_text("3")
     with pytest.raises(hr.JobFailedError, match=r"column 'response\.scale'") as error:
         run_job(label_clip, 5, volatile_columns=["date"])
     assert str(error.value).count("column '") == 1
 
 
-def test_another_number_of_rows_is_refused(run_job, weights_path):
+def test_another_number_of_rows_is_refused(run_job, weights):
     def sample_frames(row):
-        return [{"value": 1}] * (int(weights_path.read_text()) - 2)
+        return [{"value": 1}] * (int(weights.read_text()) - 2)
 
     run_job(sample_frames, 2)
-    weights_path.write_text("5")
+    weights.write_text("5")
 
     with pytest.raises(hr.JobFailedError, match="has 3 rows, not 0"):
         run_job(sample_frames, 3)
@@ -191,9 +192,9 @@ def test_setting_in_a_variable_that_the_stage_modifies_is_refused(run_job):
         run_job(build_stage({"scale": 3}), 2)
 
 
-def test_job_with_nothing_to_do_calls_no_stage(run_job, embed_clip, weights_path):
+def test_job_with_nothing_to_do_calls_no_stage(run_job, embed_clip, weights):
     run_job(embed_clip, 2)
-    weights_path.unlink()
+    weights.delete()
 
     assert run_job(embed_clip, 2).message == ""
 
@@ -221,12 +222,10 @@ def run_week(cluster, embed_clip, table_path):
     return run_week
 
 
-def test_manifest_of_only_new_inputs_is_compared_with_stored_inputs(
-    run_week, weights_path, table_path
-):
+def test_manifest_of_only_new_inputs_is_compared_with_stored_inputs(run_week, weights, table_path):
     run_week("a", "b")
     assert run_week("c").message == ""
-    weights_path.write_text("3")
+    weights.write_text("3")
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_week("d")
@@ -288,9 +287,9 @@ def test_crash_after_a_late_write_restores_no_stored_row_of_a_deleted_input(run_
 
 
 @pytest.mark.slow
-def test_sample_has_an_input_of_a_rare_category(cluster, weights_path, table_path):
+def test_sample_has_an_input_of_a_rare_category(cluster, weights, table_path):
     def label_row(row):
-        return {"label": weights_path.read_text() if row["language"] == "cy" else ""}
+        return {"label": weights.read_text() if row["language"] == "cy" else ""}
 
     def run_job(input_count):
         languages = ["cy" if index % 200 == 37 else "en" for index in range(input_count)]
@@ -299,18 +298,18 @@ def test_sample_has_an_input_of_a_rare_category(cluster, weights_path, table_pat
 
     run_job(1000)
     run_job(1001)
-    weights_path.write_text("3")
+    weights.write_text("3")
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job(1002)
 
 
-def test_sample_has_the_few_inputs_that_a_filter_keeps(run_job, embed_clip, weights_path):
+def test_sample_has_the_few_inputs_that_a_filter_keeps(run_job, embed_clip, weights):
     def embed_rare_clip(row):
         return embed_clip(row) if row["index"] % 250 == 100 else []
 
     run_job(embed_rare_clip, 500)
-    weights_path.write_text("3")
+    weights.write_text("3")
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job(embed_rare_clip, 1000)
@@ -318,10 +317,10 @@ def test_sample_has_the_few_inputs_that_a_filter_keeps(run_job, embed_clip, weig
 
 @pytest.mark.parametrize("change", ["field", "update"])
 def test_derived_pipeline_follows_its_source_but_refuses_new_weights(
-    cluster, tmp_path, weights_path, table_path, change
+    cluster, tmp_path, weights, table_path, change
 ):
     def describe_row(row):
-        return {"text": str(row), "scale": float(weights_path.read_text())}
+        return {"text": str(row), "scale": float(weights.read_text())}
 
     def run_jobs(*scores):
         items = [{"input_id": str(i), "n": 1, "scores": item} for i, item in enumerate(scores)]
@@ -335,36 +334,36 @@ def test_derived_pipeline_follows_its_source_but_refuses_new_weights(
         deltalake.DeltaTable(tmp_path / "source").update({"n": "2"})
 
     assert [run_jobs(*scores[:count]).committed_count for count in (2, 3)] == [1, 1]
-    weights_path.write_text("3")
+    weights.write_text("3")
     with pytest.raises(hr.JobFailedError, match="'scale'"):
         run_jobs(*scores)
 
 
-def test_manifest_of_only_new_inputs_may_return_another_week(cluster, weights_path, table_path):
+def test_manifest_of_only_new_inputs_may_return_another_week(cluster, weights, table_path):
     def label_week(row):
-        week = int(weights_path.read_text())
+        week = int(weights.read_text())
         return {"week": week, "monday": datetime.date.fromisocalendar(2027, week, 1)}
 
     for week in "12":
-        weights_path.write_text(week)
+        weights.write_text(week)
         pipeline = hr.from_items([week]).map(label_week).write_delta(table_path)
         assert cluster.client.submit(pipeline).wait(60).committed_count == 1
     resumed = hr.from_items(["2", "other"]).map(label_week).write_delta(table_path)
     assert cluster.client.submit(resumed).wait(60).committed_count == 1
 
 
-def test_unlisted_input_with_more_rows_is_refused(cluster, weights_path, table_path):
+def test_unlisted_input_with_more_rows_is_refused(cluster, weights, table_path):
     cache = {}
 
     def sample_frames(row):
-        return [row] * cache.setdefault(row["item"], int(weights_path.read_text()))
+        return [row] * cache.setdefault(row["item"], int(weights.read_text()))
 
     def run_week(item):
         pipeline = hr.from_items([item]).flat_map(sample_frames).write_delta(table_path)
         return cluster.client.submit(pipeline).wait(60)
 
     run_week("a")
-    weights_path.write_text("3")
+    weights.write_text("3")
 
     with pytest.raises(hr.JobFailedError, match="has 3 rows, not 2"):
         run_week("b")
@@ -376,17 +375,18 @@ def test_unlisted_input_that_a_lookup_file_omits_is_not_compared(cluster, tmp_pa
 
     for item in "ab":
         (tmp_path / "segments").write_text(2 * item)
-        pipeline = hr.from_items([item]).flat_map(find_segments).write_delta(table_path)
+        rows = hr.from_items([item]).flat_map(find_segments)
+        pipeline = rows.write_delta(table_path, volatile_files=[tmp_path / "segments"])
         assert cluster.client.submit(pipeline).wait(60).row_count == 2
 
 
 @pytest.mark.slow
 def test_stored_input_is_replayed_only_while_its_host_exists(
-    cluster, tmp_path, weights_path, table_path
+    cluster, tmp_path, weights, table_path
 ):
     def run_week(uri):
         inputs = hr.from_items([{"uri": uri}]).fetch()
-        rows = inputs.map(lambda row: {"scale": float(weights_path.read_text())})
+        rows = inputs.map(lambda row: {"scale": float(weights.read_text())})
         return cluster.client.submit(rows.write_delta(table_path)).wait(90)
 
     (tmp_path / "clip").write_text("data")
@@ -394,19 +394,19 @@ def test_stored_input_is_replayed_only_while_its_host_exists(
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         run_week(f"http://127.0.0.1:{server.server_port}/clip")
-        weights_path.write_text("3")
+        weights.write_text("3")
         with pytest.raises(hr.JobFailedError, match="'scale'"):
             run_week(str(tmp_path / "clip"))
         server.shutdown()
-    weights_path.write_text("2")
+    weights.write_text("2")
 
     assert run_week(str(tmp_path / "clip")).committed_count == 1
 
 
 @pytest.mark.parametrize("reads_all_columns", [False, True])
-def test_dropped_source_column_is_not_stored(cluster, weights_path, table_path, reads_all_columns):
+def test_dropped_source_column_is_not_stored(cluster, weights, table_path, reads_all_columns):
     def embed_batch(batch):
-        scale = float(weights_path.read_text())
+        scale = float(weights.read_text())
         size = len(repr(batch)) if reads_all_columns else 0
         return {"label": batch["label"], "scale": [scale + size] * len(batch["label"])}
 
@@ -431,35 +431,35 @@ def test_stage_that_selects_columns_by_type_is_not_refused(cluster, table_path):
         assert cluster.client.submit(rows.write_delta(table_path)).wait(60).committed_count == 1
 
 
-def test_deleted_shard_of_an_earlier_job_is_not_read(cluster, tmp_path, weights_path, table_path):
+def test_deleted_shard_of_an_earlier_job_is_not_read(cluster, tmp_path, weights, table_path):
     for path in (tmp_path / "first.tar", tmp_path / "second.tar"):
         with tarfile.open(path, "w") as archive:
-            archive.add(weights_path, "sample.txt")
+            archive.add(__file__, "sample.txt")
         pipeline = hr.read_webdataset(path).write_delta(table_path)
         assert cluster.client.submit(pipeline).wait(60).committed_count == 1
         path.unlink()
 
 
-def test_new_source_column_hides_no_change_of_labels(cluster, tmp_path, weights_path, table_path):
+def test_new_source_column_hides_no_change_of_labels(cluster, tmp_path, weights, table_path):
     def run_jobs(item):
         cluster.client.submit(hr.from_items([item]).write_delta(tmp_path / "source")).wait(60)
-        rows = hr.read_results(tmp_path / "source").map(lambda _: {"x": weights_path.read_text()})
+        rows = hr.read_results(tmp_path / "source").map(lambda _: {"x": weights.read_text()})
         cluster.client.submit(rows.write_delta(table_path)).wait(60)
 
     run_jobs({"input_id": "a", "first": 1})
-    weights_path.write_text("3")
+    weights.write_text("3")
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_jobs({"input_id": "b", "first": 1, "second": 2})
 
 
-def test_omitted_column_passes_through_a_batch_stage(cluster, weights_path, table_path):
+def test_omitted_column_passes_through_a_batch_stage(cluster, weights, table_path):
     def run_job(input_id):
         rows = hr.from_items([{"input_id": input_id, "note": "private"}])
-        rows = rows.map_batches(lambda batch: batch).map(lambda _: {"x": weights_path.read_text()})
+        rows = rows.map_batches(lambda batch: batch).map(lambda _: {"x": weights.read_text()})
         cluster.client.submit(rows.write_delta(table_path)).wait(60)
 
     run_job("a")
-    weights_path.write_text("3")
+    weights.write_text("3")
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job("b")
 
@@ -471,10 +471,10 @@ def test_omitted_column_passes_through_a_batch_stage(cluster, weights_path, tabl
     ids=["field", "number", "null", "nested"],
 )
 def test_widened_source_column_hides_no_change_of_labels(
-    cluster, tmp_path, weights_path, table_path, narrow_value, wide_value
+    cluster, tmp_path, weights, table_path, narrow_value, wide_value
 ):
     def label_row(row):
-        return {"text": repr(row["value"]), "label": weights_path.read_text()}
+        return {"text": repr(row["value"]), "label": weights.read_text()}
 
     def add_input(input_id, value):
         rows = hr.from_items([{"input_id": input_id, "value": value}]).flat_map(lambda r: [r] * 2)
@@ -488,13 +488,13 @@ def test_widened_source_column_hides_no_change_of_labels(
     run_job()
     for input_id in "bc":
         add_input(input_id, wide_value)
-        weights_path.write_text("3")
+        weights.write_text("3")
         with pytest.raises(hr.JobFailedError, match="another pipeline: column 'label'"):
             run_job()
-        weights_path.write_text("2")
+        weights.write_text("2")
         assert run_job().message == ""
 
-    weights_path.write_text("3")
+    weights.write_text("3")
     run_job(on_change="reprocess")
     source_rows = hr.read_results(tmp_path / "source").filter(lambda r: r["input_id"] == "a")
     expected_text = repr(source_rows.take(1)[0]["value"])
@@ -517,12 +517,12 @@ def test_unchanged_pipeline_is_accepted_after_a_widening_and_a_compaction(
 
 
 def test_unlisted_input_is_replayed_unless_its_object_has_changed(
-    cluster, tmp_path, weights_path, table_path
+    cluster, tmp_path, weights, table_path
 ):
     def run_week(name):
         (tmp_path / name).write_text(name)
         rows = hr.from_items([{"uri": str(tmp_path / name)}]).fetch()
-        rows = rows.map(lambda row: {**row, "label": weights_path.read_text()})
+        rows = rows.map(lambda row: {**row, "label": weights.read_text()})
         return cluster.client.submit(rows.write_delta(table_path)).wait(60)
 
     run_week("first")
@@ -530,7 +530,7 @@ def test_unlisted_input_is_replayed_unless_its_object_has_changed(
     assert run_week("second").committed_count == 1
 
     (tmp_path / "second").touch()
-    weights_path.write_text("3")
+    weights.write_text("3")
     with pytest.raises(hr.JobFailedError, match="'label'"):
         run_week("third")
 
@@ -563,24 +563,22 @@ def test_omitted_column_does_not_change_the_batch_of_new_inputs(cluster, table_p
         assert hr.read_outputs(table_path, input_ids)["total"].to_pylist() == [2.5] * 500
 
 
-def test_filter_that_drops_some_unlisted_inputs_is_refused(cluster, weights_path, table_path):
+def test_filter_that_drops_some_unlisted_inputs_is_refused(cluster, weights, table_path):
     def run_week(*items):
-        rows = hr.from_items(items).filter(lambda row: row["item"] > int(weights_path.read_text()))
+        rows = hr.from_items(items).filter(lambda row: row["item"] > int(weights.read_text()))
         cluster.client.submit(rows.write_delta(table_path)).wait(60)
 
     run_week(3, 4)
-    weights_path.write_text("3")
+    weights.write_text("3")
 
     with pytest.raises(hr.JobFailedError, match="has 0 rows, not 1"):
         run_week(5)
 
 
-def test_status_says_that_a_filter_has_dropped_all_unlisted_inputs(
-    cluster, weights_path, table_path
-):
+def test_status_says_that_a_filter_has_dropped_all_unlisted_inputs(cluster, weights, table_path):
     for item in (3, 4):
-        weights_path.write_text(str(item))
-        rows = hr.from_items([item]).filter(lambda r: r["item"] >= int(weights_path.read_text()))
+        weights.write_text(str(item))
+        rows = hr.from_items([item]).filter(lambda r: r["item"] >= int(weights.read_text()))
         status = cluster.client.submit(rows.write_delta(table_path)).wait(60)
 
     assert "only the fingerprint" in status.message
@@ -602,10 +600,10 @@ def test_job_of_an_earlier_release_replays_no_unlisted_input(cluster, table_path
 
 @pytest.mark.slow
 def test_derived_outputs_of_unknown_epochs_follow_their_source(
-    cluster, tmp_path, weights_path, table_path
+    cluster, tmp_path, weights, table_path
 ):
     def label_keys(row):
-        return [{"key": key, "label": weights_path.read_text()} for key in list(row["scores"])[1:]]
+        return [{"key": key, "label": weights.read_text()} for key in list(row["scores"])[1:]]
 
     def run_jobs(input_id, key):
         rows = hr.from_items([{"input_id": input_id, "scores": {key: 1}}])
@@ -616,6 +614,6 @@ def test_derived_outputs_of_unknown_epochs_follow_their_source(
     assert [run_jobs(key, key).row_count for key in "abc"] == [0, 1, 2]
     deltalake.DeltaTable(table_path).optimize.compact()
     assert run_jobs("d", "c").row_count == 2
-    weights_path.write_text("3")
+    weights.write_text("3")
     with pytest.raises(hr.JobFailedError, match="'label'"):
         run_jobs("e", "c")
