@@ -475,7 +475,7 @@ class Pipeline:
                 is_ordered=stage.is_stateful and is_expanded,
                 is_retried=is_expanded and kind in _RETRIED_KINDS and not stage.is_stateful,
                 is_grouped=stage.is_grouped,
-                is_built_in=stage.is_built_in or stage.factory is None,
+                observes_files=stage.factory is not None and not stage.is_built_in,
                 volatile_files=self.volatile_files,
                 is_async=stage.is_async,
                 reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),

@@ -53,8 +53,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     torch_state: bytes = b""
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
     needs_own_executor: bool = False
-    # It runs no code of the user, so the files that it reads are not observed.
-    is_built_in: bool = False
+    # False for a built-in stage, and in the saved job of a release without `volatile_files`.
+    observes_files: bool = False
     # The absolute paths in its code and values, whose files are observed wherever they are.
     named_paths: tuple[str, ...] = ()
     # The patterns of `write_delta(volatile_files=)`.

@@ -66,11 +66,7 @@ class ExecutorObserver:
         self._stages = stages
         self._first_index = first_index
         self._exemptions = [Exemptions(exempt_paths, stage.named_paths) for stage in stages]
-        self._user_offsets = [
-            index
-            for index, stage in enumerate(stages)
-            if not stage.is_built_in and stage.kind not in ("fetch", "write")
-        ]
+        self._user_offsets = [index for index, stage in enumerate(stages) if stage.observes_files]
         self._directory = os.getcwdb()
         # By stage offset and normal path: what the constructors have read, and have only written.
         self._loaded_files: dict[tuple[int, str], _LoadedFile] = {}
