@@ -13,6 +13,7 @@ from typing import NamedTuple
 import psutil
 
 from headrace.protocol.transport.address import format_address
+from tests.support.service_value import ServiceValue
 
 _SUPPORT_DIRECTORY = Path(__file__).parent
 _EXIT_TIMEOUT_S = 60
@@ -108,7 +109,7 @@ class Node:
         (self.directory / "temporary").replace(self.directory / name)
 
     def set_row_delay(self, delay_s):
-        self.write_file("row_delay", str(delay_s))
+        ServiceValue(self.directory / "row_delay").write_text(str(delay_s))
 
     def set_clock_offsets(self, wall_s, monotonic_s):
         """Offset the node's clocks. The first call must precede `start_process`."""

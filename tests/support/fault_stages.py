@@ -13,6 +13,8 @@ from pathlib import Path
 
 import numpy as np
 
+from tests.support.service_value import ServiceValue
+
 FRAME_LENGTH = 512
 
 
@@ -53,7 +55,7 @@ class Embedder:
             Path("embed_waiting").touch()
             time.sleep(0.05)
         start_s = read_clock()
-        time.sleep(len(batch["frame"]) * float(Path("row_delay").read_text()))
+        time.sleep(len(batch["frame"]) * float(ServiceValue("row_delay").read_text()))
         _record_call("embed", start_s, batch["input_index"].tolist())
         return {"checksum": batch["frame"].sum(axis=1)}
 
