@@ -34,6 +34,7 @@ _PATH = f"{PROGRESS_DIRECTORY}/replay.json"
 _MAX_ROW_BYTES = 64 * KIB
 # Free text and connection strings must not match. Only a directory may have "=", as in Hive.
 _URI_PATTERN = re.compile(r"(\w+://[\w.:@-]*)?/([\w.%+~=-]*/)*[\w.%+~-]+\.\w{2,5}")
+_DIGEST_PATTERN = re.compile(r"(sha256:|md5:)?[0-9a-f]{32,64}", re.I)
 _SUBSTITUTES = {
     type(value).__name__: value for value in ("7919", b"7919", 7919, 7919.5, True, [7919], {"x": 1})
 }
@@ -115,7 +116,9 @@ def build_stored_input(
         is_uri = isinstance(value, str) and _URI_PATTERN.fullmatch(value)
         is_allowed = is_named(name) and (is_uri or isinstance(value, int | float))
         # A digest is no secret, but only the option tells it from a key of the same length.
-        if is_allowed or is_named(f"checksum_column={name}") or is_in_output(name, value):
+        is_digest = isinstance(value, str) and _DIGEST_PATTERN.fullmatch(value.strip())
+        is_checksum = is_digest and is_named(f"checksum_column={name}")
+        if is_allowed or is_checksum or is_in_output(name, value):
             return value
         if is_named(name):
             raise ValueError(f"column {name!r} may be confidential")
