@@ -1,6 +1,6 @@
 # A filter that recovers after its first error does not finish
 
-**Found by** an independent test of the clients. It is open, and a regression of [bug-filter-state.md](bug-filter-state.md).
+**Found by** an independent test of the clients. It was a regression of [bug-filter-state.md](bug-filter-state.md).
 
 **Symptom.** The first call of a `filter` or `flat_map` class switched its instance to a fallback service, and raised. The job committed 286 of 300 inputs, and held the rest.
 
@@ -11,4 +11,6 @@ change themselves in a failed call and then answer differently, and only one of 
 
 **Rejected.** Giving a failed new instance another input: two inputs with one key can then each lose it to the other's failed call.
 
-**Test.** `test_filter_that_switches_to_a_fallback_after_its_first_error_recovers` in `tests/known_issues/test_filter_reloads.py`.
+**Fix.** Under the [rule for processes](stage-state.md), a used process may keep a filter's row, which loses nothing. Any other stage whose first call fails in every process fails the job with a message that says so.
+
+**Test.** The two tests with `FallbackStage` in `tests/end_to_end/test_stage_state.py`.

@@ -341,6 +341,19 @@ def test_filter_that_switches_to_a_fallback_keeps_its_first_row(run_job, tmp_pat
     assert run_job(build_rows(tmp_path, 3).filter(FallbackStage)) == list(range(24))
 
 
+@pytest.mark.parametrize("case", ["filter", "flat_map", "first_stage"])
+def test_stage_whose_first_call_fails_in_every_process_fails_the_job(run_job, tmp_path, case):
+    stage = FallbackStage()
+    rows = {
+        "filter": build_rows(tmp_path, 20).filter(FallbackStage, fn_constructor_args=[1]),
+        "flat_map": build_rows(tmp_path, 20).flat_map(lambda row: stage(row)),
+        "first_stage": hr.from_items([{"key": key} for key in range(20)]).flat_map(FallbackStage),
+    }[case]
+
+    with pytest.raises(hr.JobFailedError, match=r"backend is down\) at its first call in 8 new"):
+        run_job(rows)
+
+
 def test_replay_gets_a_process_that_has_not_had_its_input(run_job, tmp_path):
     class Deduplicator:
         def __init__(self):

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from headrace.batch.foreign import build_object_column, convert_array, is_tensor
-from headrace.errors import StageOutputError
+from headrace.errors import StageContractError, StageOutputError
 
 Row = dict[str, Any]
 
@@ -108,20 +108,20 @@ def copy_value(value: Any) -> Any:
 
 
 def validate_batch_output(output: object, stage_name: str, row_count: int) -> Columns:
-    """Return the result of a batch call as columns, or raise `StageOutputError`.
+    """Return the result of a batch call as columns, or raise `StageContractError`.
 
     Row `index` has `output[name][index]` in each column, whatever the other rows have.
     """
     if not isinstance(output, Mapping) or not output:
         actual = "an empty dict" if isinstance(output, Mapping) else type(output).__name__
-        raise StageOutputError(
+        raise StageContractError(
             f"stage {stage_name!r} returned {actual}; map_batches expects a dict of arrays"
         )
     columns = Columns({name: _convert_column(values) for name, values in output.items()})
     for name, column in columns.items():
         if column.shape[:1] != (row_count,):
             actual = f"{len(column)} rows" if column.ndim else "a scalar"
-            raise StageOutputError(
+            raise StageContractError(
                 f"stage {stage_name!r} returned {actual} in column {name!r} for a batch of "
                 f"{row_count} rows; map_batches expects the same rows in the same order. "
                 "Use filter or flat_map to change the row count."
@@ -210,41 +210,9 @@ def _collect_leaf_types(values: Sequence[Any]) -> set[type]:
             leaf_types |= _collect_leaf_types(value)
         elif type(value) is np.ndarray or _is_foreign_array(value):
             leaf_types.add(np.asarray(value).dtype.type)
-        elif _is_data_frame(value):
-            leaf_types |= _collect_frame_types(value, values[0])
         else:
             leaf_types.add(_Tensor if is_tensor(value) else type(value))
     return leaf_types
-
-
-def _collect_frame_types(frame: Any, first_frame: Any) -> set[type]:
-    """Return the leaf types of a data frame, or its class if stacking would change its values."""
-    columns = _get_frame_columns(frame)
-    leaf_types = _collect_leaf_types([column for _, column in columns])
-    names, first_names = (
-        [name for name, _ in items] for items in (columns, _get_frame_columns(first_frame))
-    )
-    if names != first_names or (np.datetime64 in leaf_types and len(leaf_types) > 1):
-        return {type(frame)}
-    # numpy reads integers beside a null as floats. `float` keeps the result's precision.
-    if any("int" in str(getattr(column, "dtype", "")).lower() for _, column in columns):
-        leaf_types.add(int)
-    return leaf_types | {float}
-
-
-def _get_frame_columns(frame: Any) -> list[tuple[Any, Any]]:
-    """Return the named columns of a pandas or Polars data frame, or of an Arrow table."""
-    if not _is_data_frame(frame):
-        return []
-    if hasattr(frame, "items"):
-        return list(frame.items())
-    if hasattr(frame, "column_names"):
-        return list(zip(frame.column_names, frame.columns, strict=True))
-    return [(name, frame[name]) for name in frame.columns]
-
-
-def _is_data_frame(value: object) -> bool:
-    return hasattr(type(value), "__array__") and hasattr(type(value), "columns")
 
 
 def _is_foreign_array(value: object) -> bool:

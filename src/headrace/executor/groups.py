@@ -5,7 +5,7 @@ import threading
 from collections.abc import Callable, Iterator
 
 from headrace.batch.columns import Row
-from headrace.errors import StageOutputError
+from headrace.errors import StageContractError
 
 
 class UpstreamError(BaseException):
@@ -32,7 +32,7 @@ class GroupIterator(Iterator[Row]):
 
     def __next__(self) -> Row:
         if os.getpid() != self._pid:
-            raise StageOutputError(
+            raise StageContractError(
                 "flat_map_groups: rows cannot be read in a forked process; pass it list(rows)"
             )
         with self.lock:

@@ -10,7 +10,7 @@ from typing import NoReturn, Protocol
 import cloudpickle  # noqa: F401
 import numpy.random  # noqa: F401
 
-from headrace.errors import HeadraceError
+from headrace.errors import HeadraceError, StageContractError
 from headrace.executor.allocator import postpone_full_collections, retain_large_blocks
 from headrace.executor.batch_runner import BatchRunner
 from headrace.executor.context import ExecutorContext, sanitize_text
@@ -69,7 +69,9 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         message = f"stage {context.stage_name!r} raised {type(error).__name__}: {error}"
         is_missing_file = isinstance(error, FileNotFoundError)
         may_be_outage = context.network.may_be_outage(error) and not is_missing_file
-        context.channel.send(ExecutorFault(sanitize_text(message), may_be_outage))
+        is_permanent = isinstance(error, StageContractError)
+        fault = ExecutorFault(sanitize_text(message), may_be_outage, is_permanent=is_permanent)
+        context.channel.send(fault)
         # The supervisor ends this process, so that the exit cannot overtake the message.
         while True:
             context.receive_message()

@@ -10,7 +10,7 @@ from typing import Any
 
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
-from headrace.errors import StageOutputError
+from headrace.errors import StageContractError
 from headrace.executor.groups import GroupIterator
 from headrace.executor.instances import StageInstance, construct_instance
 from headrace.executor.isolation import isolate_row
@@ -223,4 +223,4 @@ def _build_type_error(stage: StageSpec, verb: str, value: object, expected: str)
     message = f"stage {stage.name!r} {verb} {type(value).__name__}; {method} expects {expected}"
     if inspect.iscoroutine(value) or inspect.isasyncgen(value):
         message += ". Pass the async function itself to map or flat_map, with fn_args if needed."
-    return StageOutputError(message)
+    return StageContractError(message)
