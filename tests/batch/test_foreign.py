@@ -104,18 +104,8 @@ def test_list_of_images_of_one_size_stays_a_list_of_images():
 
 
 @pytest.mark.parametrize("build_frame", [pd.DataFrame, polars.DataFrame, pa.table])
-def test_list_of_numeric_data_frames_is_stacked(build_frame):
-    frames = [build_frame({"x": [index, 2], "y": [0.5, 1.5]}) for index in range(2)]
-
-    column = convert_to_columns({"points": frames})["points"]
-
-    assert column.dtype == np.float64
-    assert column.tolist() == [[[[0, 0.5], [2, 1.5]], [[1, 0.5], [2, 1.5]]]]
-
-
-@pytest.mark.parametrize("build_frame", [pd.DataFrame, polars.DataFrame, pa.table])
-@pytest.mark.parametrize("value", ["a", 2**53 + 1])
-def test_list_of_data_frames_that_floats_cannot_hold_stays_a_list(build_frame, value):
+@pytest.mark.parametrize("value", [1, "a", 2**53 + 1])
+def test_list_of_data_frames_stays_a_list(build_frame, value):
     frame = build_frame({"x": [value], "y": [0.5]})
 
     assert convert_to_columns({"points": [frame]})["points"][0][0] is frame
@@ -134,13 +124,6 @@ def test_list_of_data_frames_whose_values_would_change_stays_a_list(frames):
     assert convert_to_columns({"points": frames})["points"][0] is frames
 
 
-def test_data_frames_with_integers_beside_float32_are_stacked_as_float64():
-    frames = [pd.DataFrame({"x": np.float32([0.5]), "y": [1]})]
-
-    assert convert_to_columns({"points": frames})["points"].dtype == np.float64
-
-
-@pytest.mark.xfail(reason="only one list's frames are compared", strict=True, raises=AssertionError)
 def test_nested_lists_of_data_frames_with_other_column_orders_stay_lists():
     frames = [[pd.DataFrame({"x": [1], "y": [2]})], [pd.DataFrame({"y": [2], "x": [1]})]]
 
