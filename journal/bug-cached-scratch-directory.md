@@ -1,6 +1,6 @@
 # Executors shared a cached scratch directory
 
-**Found by** an independent test of the Python client. It is open.
+**Found by** an independent test of the Python client.
 
 **Symptom.** A script had called its `functools.cache` function that returns a `TemporaryDirectory`. All executors then wrote to one file, and 296 of 299 rows had another input's value.
 
@@ -9,4 +9,7 @@
 **Failed attempt.** A result that holds one counted as unsendable, so each executor called the function itself. An independent test showed that the files and settings
 which the script had put there were then silently lost. Nothing shows whether a directory is meant to be shared.
 
-**Test.** `test_scratch_directory_that_the_script_has_cached_is_not_shared` in `tests/executor/test_seeding.py`, an expected failure.
+**Fix.** Sharing the directory and creating it again are each wrong for some script, so a cached result that holds an object of `tempfile` is refused. The message offers both meanings: cache its `.name`, or create it
+in the constructor. The runner-up was to state in the manual that it is shared, which leaves the wrong rows silent.
+
+**Test.** `test_cached_temporary_file_is_refused` in `tests/executor/test_seeding.py`.

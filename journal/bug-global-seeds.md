@@ -8,7 +8,7 @@
 drew one name for their scratch files, and it was undone.
 
 **Fix, for torch only.** Its generator has the script's state during a constructor, since layers draw from it and names hardly ever do. Calls keep the
-executor's own state, unless the constructor seeds it. For `random` and numpy the bug is open.
+executor's own state, unless the constructor seeds it.
 
 An independent test of that fix showed that `take` advanced the script's generator, and so changed the weights of a later job. `take` now restores it.
 Seeds from 2^32 on, and negative ones, counted as drawn by the system. Now only those from 2^48 to 2^64 - 2^48 do.
@@ -25,6 +25,13 @@ would refuse a model with an unused, newly initialized head.
 **Not tried.** Constructing once, and refusing the job if an array of the instance is an affine image of the generator's own output. That cannot store a wrong
 row, but refuses a warm-up input that the instance keeps.
 
-**Limit.** The seed does not apply if torch is first imported in the constructor. A name that a constructor draws from torch is not unique.
+**Fix for `random` and numpy: a refusal.** A draw may be a weight, which must be equal in all executors, or a name, which must differ, and the failed attempt shows that no
+analysis tells them apart. So the rejected refusal was adopted, in a narrow form: the script has seeded the generator, and the constructor advances it before it, or one of the stage's modules, sets a seed.
+The remedy is one line, `seed(0)` or `seed()`. A random warm-up in a seeded script needs it too. None of 14 imports and model loaders that were tried draws. Applying the seed, as the runner-up, makes names collide.
 
-**Test.** `tests/executor/test_seeding.py`, and `tests/known_issues/test_global_seeds.py`.
+After a draw, the state of `random` no longer shows whether it came from a seed. Counting every used generator as seeded would refuse a script because a library has drawn a retry delay. So the package
+records the state when it is imported, and a generator counts as unseeded if that state has no seed and leads to the current one. numpy discards its `SeedSequence` in `seed`.
+
+**Limit.** The seed of torch does not apply if torch is first imported in the constructor. A name that a constructor draws from torch is not unique. Draws in calls are random, as the manual says.
+
+**Test.** `tests/executor/test_seeding.py`.

@@ -11,6 +11,7 @@ from headrace.errors import (
     JobFailedError,
     ManifestError,
 )
+from headrace.pipeline import global_seeds  # noqa: F401  It records the initial state of `random`.
 from headrace.pipeline.imported_objects import start_recording_imports
 
 start_recording_imports()

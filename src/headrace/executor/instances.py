@@ -3,11 +3,11 @@
 import pickle
 import sys
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import ExitStack
 from typing import Any, NamedTuple
 
 from headrace.batch.class_state import ClassState
-from headrace.executor.seeding import apply_torch_state
+from headrace.executor.seeding import DrawDetector, apply_torch_state
 from headrace.protocol.messages.job import StageSpec
 
 
@@ -20,11 +20,14 @@ class StageInstance(NamedTuple):
 
 def construct_instance(stage: StageSpec) -> StageInstance:
     class_state = ClassState()
-    with class_state.record_classes():
+    with class_state.record_classes(), ExitStack() as stack:
+        detectors = [stack.enter_context(DrawDetector(name)) for name in stage.seeded_modules]
         factory = pickle.loads(stage.factory)
-        is_seeded = stage.torch_state and "torch" in sys.modules
-        with apply_torch_state(stage.torch_state) if is_seeded else nullcontext():
-            return StageInstance(factory(), class_state.activate_classes)
+        for detector in detectors:
+            detector.begin_constructor()
+        if stage.torch_state and "torch" in sys.modules:
+            stack.enter_context(apply_torch_state(stage.torch_state))
+        return StageInstance(factory(), class_state.activate_classes)
 
 
 def may_remember_rows(stage: StageSpec, instance: StageInstance) -> bool:

@@ -1,7 +1,6 @@
 """The immutable pipeline builder."""
 
 import os
-import sys
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from numbers import Integral
@@ -16,6 +15,7 @@ from headrace.media.video import VideoDecoder
 from headrace.pipeline.checksums import ChecksumVerifier
 from headrace.pipeline.file_storer import UPLOAD_TIMEOUT_S, FileStorer
 from headrace.pipeline.functions import StageFactory, open_row_file
+from headrace.pipeline.global_seeds import list_seeded_modules, read_torch_state
 from headrace.pipeline.packaging import CodePackager, record_stage_effects
 from headrace.pipeline.stage import (
     ExecutionOptions,
@@ -347,8 +347,7 @@ class Pipeline:
         stage_specs = pinned._build_stage_specs(packager.pickle_stage)
         stage_specs = [
             structs.replace(
-                add_fingerprint(spec, stage, self.volatile_values),
-                torch_state=_read_torch_state(stage),
+                _add_seeds(add_fingerprint(spec, stage, self.volatile_values), stage),
                 needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
             )
             for spec, stage in zip(stage_specs, pinned.stages, strict=True)
@@ -509,13 +508,13 @@ def _is_within(uri: str, directory_uri: str) -> bool:
     return f"{uri}/".startswith(f"{directory_uri.rstrip('/')}/")
 
 
-def _read_torch_state(stage: Stage) -> bytes:
+def _add_seeds(spec: StageSpec, stage: Stage) -> StageSpec:
     cls = stage.factory and stage.factory.fn
-    has_constructor = isinstance(cls, type) and not cls.__module__.startswith("headrace.")
-    torch = sys.modules.get("torch.random") if has_constructor else None
-    # Without a seed, torch draws 64 bits from the operating system.
-    is_seeded = torch and not 2**48 <= torch.initial_seed() < 2**64 - 2**48
-    return bytes(torch.get_rng_state().tolist()) if torch and is_seeded else b""
+    if not isinstance(cls, type) or cls.__module__.startswith("headrace."):
+        return spec
+    return structs.replace(
+        spec, torch_state=read_torch_state(), seeded_modules=list_seeded_modules()
+    )
 
 
 def _get_output_directory(stage: Stage) -> str:

@@ -13,6 +13,7 @@ from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import list_assignments, list_imports, list_names, list_reads
 from headrace.pipeline.hashing import SCALAR_TYPES
 from headrace.pipeline.imported_objects import (
@@ -257,7 +258,10 @@ class Capture:
         is_large, members = isinstance(error, SizeLimitError), get_user_members(value)
         compute_digest: Callable[[Any], str] = hash_large_value if is_large else hash_settings
         is_replaced = False
-        if (
+        reason = f"{error}. Create or load it in the constructor of a stage class"
+        if isinstance(error, ConfigurationError):  # No value in an executor can stand for it.
+            is_replaced, reason = True, str(error)
+        elif (
             0 < len(members) <= MAX_MEMBER_COUNT
             and len(location) < _MAX_LOCATION_LENGTH
             and SCALAR_TYPES.issuperset(map(type, members))
@@ -274,7 +278,6 @@ class Capture:
             )
         self._hash_value(type(value))
         digest = "" if is_replaced else compute_digest(value)
-        reason = f"{error}. Create or load it in the constructor of a stage class"
         self.variables[location] = Variable(compute_digest, digest, b"", reason, not is_large)
 
     def _hash_value(self, value: object) -> str:

@@ -13,6 +13,7 @@ from typing import Any
 import cloudpickle
 
 from headrace.batch.pickler import ValuePickler
+from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import list_imports
 from headrace.pipeline.cached_calls import (
     CACHED_FUNCTION_TYPE,
@@ -115,13 +116,21 @@ class CodePickler(ValuePickler):
         """Return the cached results, or digests of those that an executor has to create."""
         results, free_bytes = {}, _MAX_CACHE_BYTES
         for key, result in read_mutable_results(function).items():
+            pickler = _TrialPickler(set(), free_bytes)
             try:
-                free_bytes -= len(_TrialPickler(set(), free_bytes).pickle_value((key, result)))
+                free_bytes -= len(pickler.pickle_value((key, result)))
                 results[key] = result
             except SizeLimitError:
                 results[key] = ResultDigest(hash_large_value, hash_large_value(result))
             except Exception:
                 results[key] = ResultDigest(hash_settings, hash_settings(result))
+            if pickler.has_temporary_file:
+                # Sharing it and creating it again are each wrong for some program.
+                raise ConfigurationError(
+                    f"the cached result of {function.__qualname__} holds a temporary file or "
+                    "directory of the script. To share it among all executors, cache its .name "
+                    "instead. For one per executor, create it in the stage's constructor"
+                )
         return results
 
     def _is_cache_sent_by_value(self, function: Any) -> bool:
@@ -144,6 +153,12 @@ class CodePickler(ValuePickler):
 
 class _TrialPickler(CodePickler):
     """Measures a cached result, which may refer to the function that caches it."""
+
+    has_temporary_file = False
+
+    def reducer_override(self, value: object) -> Any:
+        self.has_temporary_file |= any(cls.__module__ == "tempfile" for cls in type(value).__mro__)
+        return super().reducer_override(value)
 
     def _select_results(self, function: Any) -> dict[Any, Any]:
         return {}

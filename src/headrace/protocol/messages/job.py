@@ -51,6 +51,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     max_concurrency: int | None = None
     # For a class: the state of the global generator of torch, if the script has seeded it.
     torch_state: bytes = b""
+    # For a class: the other modules whose global generator the script has seeded.
+    seeded_modules: tuple[str, ...] = ()
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
     needs_own_executor: bool = False
     # False for a built-in stage, and in the saved job of a release without `volatile_files`.
