@@ -9,8 +9,6 @@ import pytest
 SCRIPT = """
 import multiprocessing, pickle, random, sys, time, uuid, headrace as hr
 import numpy as np
-random.seed(0)
-np.random.seed(0)
 {setup}
 class Stage:
     def __init__(self):
@@ -25,6 +23,7 @@ import pickle, sys, numpy.random
 from headrace.executor.stages import construct_stage
 pickle.dump(construct_stage(pickle.load(sys.stdin.buffer))({}), sys.stdout.buffer)
 """
+pytestmark = pytest.mark.slow
 RUN_ONCE = "multiprocessing.set_start_method('spawn')"
 
 
@@ -32,17 +31,21 @@ RUN_ONCE = "multiprocessing.set_start_method('spawn')"
 def run_executors(tmp_path):
     """Return the attributes of the stage in two processes, or their error messages."""
 
-    def run_executors(constructor, setup=""):
+    def run_python(*arguments, data=b""):
+        command = [sys.executable, *arguments]
+        return subprocess.run(command, input=data, capture_output=True, cwd=tmp_path)
+
+    def run_executors(constructor, setup="", *, is_seeded=True):
+        setup = "random.seed(0); np.random.seed(0)\n" * is_seeded + setup
         (tmp_path / "main.py").write_text(SCRIPT.format(constructor=constructor, setup=setup))
-        stage = subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path)
-        command = [sys.executable, "-c", EXECUTOR_CODE]
-        results = [subprocess.run(command, input=stage, capture_output=True) for _ in range(2)]
+        results = [client := run_python("main.py")] * 2
+        if not client.returncode:
+            results = [run_python("-c", EXECUTOR_CODE, data=client.stdout) for _ in range(2)]
         return [r.stderr.decode() if r.returncode else pickle.loads(r.stdout) for r in results]
 
     return run_executors
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("seed", [0, -1, 20270109133000])
 def test_torch_layer_is_equal_in_all_executors(run_executors, seed):
     pytest.importorskip("torch")
@@ -53,7 +56,6 @@ def test_torch_layer_is_equal_in_all_executors(run_executors, seed):
     assert first["w"] == second["w"]
 
 
-@pytest.mark.slow
 def test_preview_does_not_change_the_weights_of_a_job(run_executors):
     pytest.importorskip("torch")
     constructor, setup = "self.w = torch.rand(2).tolist()", "import torch; torch.manual_seed(0)"
@@ -64,24 +66,74 @@ def test_preview_does_not_change_the_weights_of_a_job(run_executors):
     assert results[0]["w"] == results[1]["w"]
 
 
-def test_constructor_that_draws_runs_once_and_has_a_unique_name(run_executors):
-    constructor = f"{RUN_ONCE}; self.name, self.w = random.getrandbits(64), np.random.randn(9)"
+@pytest.mark.parametrize(
+    ("constructor", "setup", "module_name"),
+    [
+        ("self.w = random.gauss()", "", "random"),
+        ("self.w = random.gauss()", "random.shuffle(list(range(1000)))", "random"),
+        ("np.random.randn(9)", "np.random.random()", "numpy.random"),
+        ("self.w = random.random(); random.seed(0)", "", "random"),
+    ],
+)
+def test_constructor_that_draws_without_the_seed_of_the_script_is_refused(
+    run_executors, constructor, setup, module_name
+):
+    message, _ = run_executors(constructor, setup)
 
-    first, second = run_executors(constructor)
+    assert f"Call {module_name}.seed(SEED) at the start of the constructor" in message
+
+
+@pytest.mark.parametrize(("seed", "is_equal"), [("0", True), ("", False)])
+def test_constructor_that_sets_a_seed_may_draw(run_executors, seed, is_equal):
+    constructor = (
+        f"{RUN_ONCE}; seed({seed}); np.random.seed({seed}); "
+        "self.name, self.w = random.getrandbits(64), np.random.random()"
+    )
+
+    first, second = run_executors(constructor, setup="from random import seed")
+
+    assert (first["name"] == second["name"], first["w"] == second["w"]) == (is_equal, is_equal)
+
+
+def test_constructor_may_draw_after_its_module_has_set_a_seed(run_executors, tmp_path):
+    source = "import numpy as np\nnp.random.seed(1)\ndef draw(): return np.random.random()"
+    (tmp_path / "weights.py").write_text(source)
+
+    first, second = run_executors("self.w = weights.draw()", setup="import weights")
+
+    assert first["w"] == second["w"]
+
+
+@pytest.mark.parametrize("setup", ["", "random.shuffle(list(range(1000))); np.random.random()"])
+def test_constructor_may_draw_if_the_script_has_no_seed(run_executors, setup):
+    constructor = "self.name = random.getrandbits(64), np.random.random()"
+
+    first, second = run_executors(constructor, setup, is_seeded=False)
 
     assert first["name"] != second["name"]
+
+
+def test_calls_do_not_share_the_seed_of_the_script(run_executors):
+    first, second = run_executors("pass")
+
     assert first["call_value"] != second["call_value"]
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a cached result is sent with the job")
-def test_scratch_directory_that_the_script_has_cached_is_not_shared(run_executors):
-    setup = """
-import functools, tempfile
-get_directory = functools.cache(lambda: tempfile.TemporaryDirectory())
-get_directory()
-"""
+@pytest.mark.parametrize("is_in_module", [False, True])
+@pytest.mark.parametrize("value", ["TemporaryDirectory()", "dict(file=NamedTemporaryFile())"])
+def test_cached_temporary_file_is_refused(run_executors, tmp_path, value, is_in_module):
+    source = f"from functools import *\nfrom tempfile import *\n@cache\ndef get(): return {value}"
+    (tmp_path / "scratch.py").write_text(source)
+    setup = "from scratch import get" if is_in_module else source
 
-    first, second = run_executors("self.name = get_directory().name", setup)
+    message, _ = run_executors("self.name = str(get())", f"{setup}\nget()")
+
+    assert "the cached result of get holds a temporary file" in message
+
+
+def test_temporary_directory_that_only_executors_cache_is_not_shared(run_executors):
+    setup = "import functools, tempfile; get = functools.cache(lambda: tempfile.mkdtemp())"
+
+    first, second = run_executors("self.name = get()", setup)
 
     assert first["name"] != second["name"]
