@@ -86,7 +86,7 @@ class BatchCaller:
         self._overlap_bytes = MAX_OVERLAP_SHARE * context.config.budget_bytes
         self.buffers = BufferPool()
         find_shared = partial(find_shared_columns, buffers=self.buffers)
-        self._order_probe = OrderProbe(self._stage.name, self._overlap_bytes, find_shared)
+        self.order_probe = OrderProbe(self._stage.name, self._overlap_bytes, find_shared)
         # An exception in the queue is raised by `serve_forever`.
         self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
         self.result_fd = os.eventfd(0, os.EFD_CLOEXEC)
@@ -105,7 +105,7 @@ class BatchCaller:
         result: Columns | BaseException
         try:
             repeat_call = partial(self._repeat_call, call)
-            result = self._order_probe.align_result(self._call_with_retries(call), repeat_call)
+            result = self.order_probe.align_result(self._call_with_retries(call), repeat_call)
             call.is_borrowed = self.calls.empty() or not self._detach_result(result)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             result, call.is_borrowed = error, True

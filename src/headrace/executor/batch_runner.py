@@ -109,6 +109,7 @@ class BatchRunner:
     def _read_task(self, task: RunTask) -> deque[Batch]:
         context = self._context
         context.begin_task(task)
+        self._caller.order_probe.is_enabled = not task.skips_order_probe
         if not self._calls and len(task.segments) == 1:
             context.status.set_input(task.segments[0].attempt_id)
         ragged_columns = context.config.stages[0].ragged_columns
@@ -150,6 +151,7 @@ class BatchRunner:
             max(1, finished.call_count),
             self._caller.buffers.count_bytes(),
             finished.row_count,
+            is_order_checked=self._caller.order_probe.has_passed,
         )
         self._context.retain_abandoned(open_task.task for open_task in self._tasks)
         self._output.prefetch_block()

@@ -166,6 +166,8 @@ class ExecutorContext:
         call_count: int = 1,
         buffer_bytes: int = 0,
         row_count: int | None = None,
+        *,
+        is_order_checked: bool = False,
     ) -> None:
         """Report `task` and the heap, without the `buffer_bytes` that would look like a leak."""
         heap_bytes = self.measure_heap() - buffer_bytes
@@ -173,6 +175,7 @@ class ExecutorContext:
         done = TaskDone(task.task_id, busy_s, heap_bytes, call_count, row_count, cpu_s)
         offsets = range(len(self.config.stages))
         done.success_ages_s = tuple(map(self.history.get_success_age, offsets))
+        done.is_order_checked = is_order_checked
         self.send_message(done)
 
     def take_cpu_time(self) -> float:

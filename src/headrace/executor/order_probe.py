@@ -65,6 +65,14 @@ class OrderProbe:
         self._follows_index: dict[str, bool] = {}
         self._batch_count = self._max_probed_row_count = 0
         self._next_probe_count = _PROBE_INTERVAL_FACTOR
+        # If False, only the returned columns and the index of a pandas column are checked.
+        self.is_enabled = True
+        self._passed_count = 0
+
+    @property
+    def has_passed(self) -> bool:
+        """Whether the first probes have found no reordering, in batches of at least three rows."""
+        return self._passed_count >= _INITIAL_PROBE_COUNT and self._max_probed_row_count >= 3
 
     def align_result(self, result: BatchResult, repeat_call: RepeatCall) -> Columns:
         """Return `result` in the order of its batch, or raise `RowOrderError`."""
@@ -72,7 +80,7 @@ class OrderProbe:
             result = result._replace(columns=_copy_columns(result.columns))
             self._call_with_rotation(result, repeat_call)
         columns = self._align_columns(result)
-        row_count = self._count_probed_rows(result)
+        row_count = self._count_probed_rows(result) if self.is_enabled else 0
         if row_count < 2 or not (names := self._select_probed_columns(result, row_count)):
             return columns
         # The next call may reuse the stage's buffers.
@@ -106,6 +114,7 @@ class OrderProbe:
                 "map_batches expects the same rows in the same order, unless each input has one "
                 "row and input_id is returned. Undo a sort with np.argsort(order)."
             )
+        self._passed_count += 1
         return columns
 
     def _list_ambiguous_columns(self, result: BatchResult) -> set[str]:

@@ -73,6 +73,8 @@ class RunTask(_Message):
     replay_ids: tuple[int, ...] = ()
     # For a filter or flat_map: the heap that fits beside one executor of each other pool.
     max_heap_bytes: int = 0
+    # For map_batches: another executor checks that the stage keeps the order of its rows.
+    skips_order_probe: bool = False
 
 
 class GrantBlock(_Message):
@@ -181,6 +183,8 @@ class TaskDone(_Message):
     repeated_count: int = 0
     # The `Failure.success_age_s` of each of the executor's stages, for the case of a crash.
     success_ages_s: tuple[float | None, ...] = ()
+    # A map_batches stage has kept the order of its rows in the first probes.
+    is_order_checked: bool = False
 
 
 class ConcurrencyReached(_Message):

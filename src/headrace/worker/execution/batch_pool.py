@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from functools import cached_property
 
-from headrace.protocol.messages.executor import BatchFailed
+from headrace.protocol.messages.executor import BatchFailed, RunTask, TaskDone
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.row_pool import RowPool
@@ -25,6 +25,8 @@ _MAX_EXTRA_CALL_S = 0.05
 class BatchPool(RowPool):
     is_batched = True
     _accepts_partial_batches = False
+    # Until then all executors probe, because any of them could commit reordered rows.
+    _is_order_checked = False
 
     @cached_property
     def _resource_sharing_pools(self) -> list[Pool]:
@@ -66,6 +68,10 @@ class BatchPool(RowPool):
         # An executor that waited for credit would hold the slot that its consumer needs.
         return bool(self._resource_sharing_pools) or super().may_grant_block(executor)
 
+    def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
+        self._is_order_checked |= done.is_order_checked
+        return super().record_task(executor, task, done)
+
     def record_failed_batch(self, message: BatchFailed) -> None:
         """Halve the batches. For invalid rows, do so only while bisection costs more than calls."""
         cost = self.monitor.meter.call_cost
@@ -92,6 +98,7 @@ class BatchPool(RowPool):
         is_unbatched = task.segments[0].position in self.flow.unbatched_positions
         task.batch_rows = 1 if is_unbatched else batch_rows
         task.thread_count = self._compute_thread_count(executor)
+        task.skips_order_probe = self._is_order_checked and executor is not self.executors[0]
         self._send_task(executor, task, full_rows)
 
     def _may_run_task(self, executor: ExecutorState) -> bool:
