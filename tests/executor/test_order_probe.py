@@ -15,9 +15,10 @@ RANDOM = np.random.default_rng(0)
 NAMES = pd.Series(list("abcd"))
 
 
-def run_batches(function, batches, max_copy_bytes=1e6):
+def run_batches(function, batches, max_copy_bytes=1e6, probe=None):
     """Return the column "y" of each batch of values "x", and the number of calls."""
-    probe, call_counter, results = OrderProbe("stage", max_copy_bytes), itertools.count(), []
+    probe = probe or OrderProbe("stage", max_copy_bytes)
+    call_counter, results = itertools.count(), []
     for values in map(np.array, batches):
 
         def call_stage(indexes, values=values):
@@ -127,3 +128,27 @@ def test_series_with_a_permuted_index_gives_each_row_its_value(function):
 def test_reordered_copy_of_four_small_integers_is_refused_after_a_rename(function, batches):
     with pytest.raises(RowOrderError):
         run_batches(function, batches)
+
+
+def test_other_executors_may_stop_probing_only_after_two_probes_with_three_rows():
+    probe, passed_flags = OrderProbe("stage", 1e6), []
+    for values in ([1], [5, 5, 5], [1, 2], [3, 4], [1, 2, 3]):
+        run_batches(lambda x: x + 0.5, [values], probe=probe)
+        passed_flags.append(probe.has_passed)
+
+    assert passed_flags == [False, False, False, False, True]
+
+
+def test_disabled_probe_calls_the_stage_once_per_batch():
+    probe = OrderProbe("stage", 1e6)
+    probe.is_enabled = False
+
+    assert run_batches(lambda x: x + 0.5, [[1, 2, 3]] * 10, probe=probe)[1] == 10
+
+
+def test_reordering_of_large_rows_is_refused():
+    def reverse_rows(values):
+        return np.outer(values[::-1] + 0.5, np.ones(1000))
+
+    with pytest.raises(RowOrderError):
+        run_batches(reverse_rows, [[1, 2, 3]])

@@ -41,18 +41,9 @@ def test_reordered_column_is_refused(name, convert):
         run_checked(reverse(lambda batch: {name: convert(batch[name])}))
 
 
-@pytest.mark.parametrize(
-    "build_result",
-    [
-        lambda batch: {"clip": batch["input_id"]},
-        lambda batch: {"caption": batch["text"]},
-        lambda batch: {"third": batch["third"].astype(np.float32)},
-    ],
-    ids=["renamed_id", "renamed_text", "rounded"],
-)
-def test_reordered_column_is_refused_after_a_rename_or_a_rounding_cast(build_result):
+def test_reordered_column_is_refused_after_a_rounding_cast():
     with pytest.raises(RowOrderError):
-        run_checked(reverse(build_result))
+        run_checked(reverse(lambda batch: {"third": batch["third"].astype(np.float32)}))
 
 
 def test_repeated_input_id_is_refused():
@@ -117,10 +108,3 @@ def test_renamed_column_may_be_a_permutation_of_another_column(dtype):
     )
 
     assert actual["source_width"].tolist() == widths.tolist()
-
-
-def test_reordered_number_is_refused_after_a_rename():
-    result = validate_batch_output({"clip": np.arange(10, 16)[::-1]}, "stage", 6)
-
-    with pytest.raises(RowOrderError, match="'clip'"):
-        RowOrderChecker("stage").align_result(result, {"index": np.arange(10, 16)})
