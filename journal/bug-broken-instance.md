@@ -1,5 +1,7 @@
 # A new instance's success cleared a broken instance
 
+[One construction per process](stage-state.md) has replaced the mechanism and the tests of this entry.
+
 **Found by** a rerun of an independent stress test, after `bug-filter-state.md`'s fix had given each repeated input a new instance.
 
 **How it showed.** An invalid input left a `flat_map` instance with an open session, so its later calls raised. In some runs, up to 43 of 67

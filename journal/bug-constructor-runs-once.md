@@ -1,5 +1,7 @@
 # A constructor that works once per process disabled replay and error entries
 
+[One construction per process](stage-state.md) has replaced the mechanism and the tests of this entry.
+
 **Found by** an independent test of the clients. It was a regression of [bug-filter-state.md](bug-filter-state.md).
 
 **Symptom.** The constructor of a `filter` or `flat_map` called `multiprocessing.set_start_method`, `torch.set_num_interop_threads` or registered a

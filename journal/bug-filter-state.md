@@ -1,5 +1,7 @@
 # A deduplicating filter dropped the rows of an input that started again
 
+[One construction per process](stage-state.md) has replaced the mechanism and the tests of this entry.
+
 **Found by** two independent tests of stage state.
 
 **Symptom.** Inputs that failed once were committed with 1 of 8 or 5 of 20 rows, without an entry.

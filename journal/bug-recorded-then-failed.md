@@ -1,5 +1,7 @@
 # A filter dropped a row that its own failed call had recorded
 
+[One construction per process](stage-state.md) has replaced the mechanism and the tests of this entry.
+
 **Found by** independent tests of [stage state](bug-filter-state.md).
 
 **Symptom.** A filter added a key to a module's set, or assigned its previous key or frame there, and then called a service. With 1% of failed calls,

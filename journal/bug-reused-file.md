@@ -1,6 +1,6 @@
 # A generator that reuses a file gives the next stage other contents
 
-**Found by** an independent test of the clients. It is open.
+**Found by** an independent test of the clients. It is now an assumption of the guarantees.
 
 **Symptom.** A `flat_map` wrote each of 50 frames to one file, and yielded its path. A fused `map` read all 50 correctly. One with `max_concurrency` read 1 or 2 correctly, and the job succeeded.
 
@@ -28,4 +28,4 @@ Checking after fused stages too would also stop a program that reads the file th
 - Copying the file changes the path in the row, which a stage may store, and the copy is not on the next stage's worker.
 - Suspending the generator until later stages have finished its row allows no batch of one input's rows, and never ends before an ordered stage.
 
-**Test.** `test_next_stage_reads_a_reused_file_as_it_was_at_the_yield` in `tests/known_issues/test_program_files.py`.
+**Decision.** A row is a value, and a file that it names must not change. Refusing the second write when the file is opened would also refuse a retry that writes its file again.

@@ -1,5 +1,7 @@
 # A model in a filter was constructed again, slowly or with other weights
 
+[One construction per process](stage-state.md) has replaced the mechanism and the tests of this entry.
+
 **Found by** independent tests of [bug-filter-state.md](bug-filter-state.md), whose regressions these were.
 
 **Symptom.** Each repeated call, restarted input, control and replayed input loaded the model of a `filter` or `flat_map` again. And if its constructor drew from a
