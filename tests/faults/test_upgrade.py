@@ -1,12 +1,13 @@
 """Jobs that earlier releases left unfinished, in `--state` and in their table.
 
 The commit that names each directory ran `flat_map(split_words)` on four texts, and was killed
-before the last one had finished. The table's URI is /proc/self/cwd/table, which can move.
+before the last one had finished. From a55ee90 on, a second job with a fifth text was queued.
+The table's URI is /proc/self/cwd/table, which can move.
 """
 
 import secrets
 import shutil
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -17,12 +18,20 @@ from tests.support.commands import HEADRACE_COMMAND, build_environment
 from tests.support.fault_cluster import TIMEOUT_S
 from tests.support.fault_node import Node
 
+RELEASES = ["477185e", "52cf5c4", "a55ee90", "187154c"]
+WORDS = ["one", "two", "three", "four", "five"]
 
-@pytest.mark.parametrize("release", ["477185e", "52cf5c4"])
-def test_unfinished_job_of_an_earlier_release_resumes(tmp_path, release):
-    directory = shutil.copytree(Path(__file__).parent / "released_jobs" / release, tmp_path / "job")
-    table, token = directory / "table", secrets.token_hex(16)
-    [marker_path] = table.glob("_headrace/jobs/*")
+
+@pytest.fixture
+def table(tmp_path, release):
+    source = Path(__file__).parent / "released_jobs" / release
+    return shutil.copytree(source, tmp_path / "job") / "table"
+
+
+@contextmanager
+def resume_jobs(tmp_path):
+    """Start a cluster on the copied `--state`, and yield its jobs in submission order."""
+    directory, token = tmp_path / "job", secrets.token_hex(16)
     with ExitStack() as cleanup:
         nodes = coordinator, worker = [
             cleanup.enter_context(
@@ -34,13 +43,35 @@ def test_unfinished_job_of_an_earlier_release_resumes(tmp_path, release):
         options = [f"--coordinator={coordinator.address}", "--memory=768MiB", "--cpus=1"]
         worker.command = [*HEADRACE_COMMAND, "worker", *options]
         for node in nodes:
-            (node.directory / "table").symlink_to(table)
+            (node.directory / "table").symlink_to(directory / "table")
             node.start_process()
         client = hr.Client(coordinator.address, token=token, connect_timeout_s=TIMEOUT_S)
+        yield [client.get_job(job.job_id) for job in client.get_cluster_status().jobs]
 
-        status = client.get_job(marker_path.name).wait(TIMEOUT_S)
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_unfinished_job_of_an_earlier_release_resumes(tmp_path, table, release):
+    with resume_jobs(tmp_path) as jobs:
+        status, *queued_statuses = [job.wait(TIMEOUT_S) for job in jobs]
 
     assert (status.committed_count + status.skipped_count, status.changed_count) == (4, 0)
-    words = hr.read_outputs(table, list("abcd"))["word"].to_pylist()
-    assert words == ["one", "two", "three", "four", "five"]
+    has_queued_job = release in RELEASES[2:]
+    counts = [(item.committed_count, item.skipped_count) for item in queued_statuses]
+    assert counts == [(1, 4)] * has_queued_job
+    words = hr.read_outputs(table, list("abcde"))["word"].to_pylist()
+    assert words == WORDS + ["six"] * has_queued_job
     assert verify_table(table).violations == {}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("release", RELEASES)
+def test_job_of_an_earlier_release_does_not_undo_a_deletion(tmp_path, table):
+    assert hr.delete_inputs(table, ["a"]) == 1
+
+    with resume_jobs(tmp_path) as jobs:
+        assert jobs
+        for job in jobs:
+            with pytest.raises(hr.JobFailedError, match="inputs were deleted"):
+                job.wait(TIMEOUT_S)
+
+    assert "one" not in hr.read_outputs(table, list("abcde"))["word"].to_pylist()
