@@ -73,8 +73,8 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
 @click.option(
     "--on-change",
     type=click.Choice(get_args(OnChange)),
-    help="If another pipeline wrote the table: refuse the job, replace the old outcomes, or keep "
-    "them.  [default: as in write_delta]",
+    help="If another pipeline wrote the table: refuse the job, accept it if a replay finds no "
+    "difference, replace the old outcomes, or keep them.  [default: as in write_delta]",
 )
 @click.option(
     "--priority", type=int, help="Workers go to the jobs with the highest priority.  [default: 0]"

@@ -141,10 +141,15 @@ class CompareOutputs(Struct):
     new: dict[int, OutputFiles]
     # Also omit the columns that may hold the day on which they were computed.
     ignores_calendar: bool
+    # Omit nothing but the job's volatile columns.
+    is_strict: bool = False
 
 
 class ApplyVerdict(Struct):
-    """Apply the job's `on_change` to the differences that its replay or its files have shown."""
+    """Apply the job's `on_change` to the differences that its replay or its files have shown.
+
+    Without `differences`, the job's changed pipeline becomes the table's.
+    """
 
     job_id: str
     differences: tuple[str, ...]

@@ -39,6 +39,8 @@ class RunSnapshot(Struct, kw_only=True):
     is_audited: bool = True
     # True if `SampleSelected` follows. Nothing is committed until the sample has been replayed.
     needs_replay: bool = False
+    # With `on_change="replay"`: the job's pipeline differs from the table's.
+    has_unaccepted_pipeline: bool = False
     # True if `SampleSelected` follows only for the checks of workers, as after a restart.
     needs_sample: bool = False
     # What this job committed before the coordinator restarted.

@@ -152,7 +152,14 @@ class Run:
         self._is_audited = snapshot.is_audited
         routes = RoutePlanner(self._hosts, self.scheduler)
         self._trials = TrialContext(
-            job.job_id, snapshot.input_count, self._hosts, routes, self._controls, outbox, time_s
+            job.job_id,
+            snapshot.input_count,
+            self._hosts,
+            routes,
+            self._controls,
+            outbox,
+            self.agreement,
+            time_s,
         )
         self.replay = JobReplay(job, self._trials, snapshot, len(progress.initial_positions))
         self._checks = WorkerChecks(

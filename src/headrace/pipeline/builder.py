@@ -287,7 +287,8 @@ class Pipeline:
         Args:
             version: Identifies what the stages load from elsewhere, such as a model's weights.
             on_change: What to do if other stages or another `version` wrote the table. "error"
-                refuses the job, "reprocess" replaces the old outcomes, and "keep" keeps them.
+                refuses the job, "replay" accepts other stages if they compute the stored rows,
+                "reprocess" replaces the old outcomes, and "keep" keeps them unchecked.
             max_error_rate: Stop the job when more than this share of the inputs has error entries.
                 By default there is no limit, but a stage that fails for every input stops the job
                 without entries; 1 records them all the same.
@@ -541,6 +542,6 @@ def _encode_schema(schema: "pa.Schema") -> str:
 def _validate_on_change(on_change: OnChange) -> OnChange:
     if on_change not in get_args(OnChange):
         raise ConfigurationError(
-            f"on_change must be 'error', 'reprocess' or 'keep', not {on_change!r}"
+            f"on_change must be 'error', 'replay', 'reprocess' or 'keep', not {on_change!r}"
         )
     return on_change

@@ -45,6 +45,10 @@ def load_sample(row: dict[str, Any]) -> dict[str, Any]:
         raise StoreAccessError(f"a shard is unmounted, deleted or unreadable: {error}") from error
 
 
+def decode_reference(row: dict[str, Any]) -> SampleReference:
+    return _REFERENCE_DECODER.decode(row[REFERENCE_COLUMN])
+
+
 def _read_http_sample(row: dict[str, Any]) -> dict[str, Any]:
     try:
         return _read_sample(row)
@@ -55,8 +59,8 @@ def _read_http_sample(row: dict[str, Any]) -> dict[str, Any]:
 
 
 def _read_sample(row: dict[str, Any]) -> dict[str, Any]:
-    sample = dict(row)
-    reference = _REFERENCE_DECODER.decode(sample.pop(REFERENCE_COLUMN))
+    sample, reference = dict(row), decode_reference(row)
+    del sample[REFERENCE_COLUMN]
     file = _open_shard(row["uri"], reference.version)
     try:
         for extension, (offset, size_bytes) in reference.members.items():

@@ -8,13 +8,15 @@ from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.replay.samples import Sample
 from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
 from headrace.coordinator.scheduling.jobs import Job
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.outcome import Bundle
 
 # The inputs that always run: this share of the job's own inputs, and at least the minimum.
 _FIRST_GROUP_SHARE = 0.01
 _MIN_FIRST_GROUP_COUNT = 2
+# The rest of the sample runs as far as it is expected to fit in this time.
+_SECOND_GROUP_S = 10.0
 _MAX_LOSS_COUNT = 20
 # A sample that has failed waits this long for the job's own outputs to have a row.
 ROW_TIMEOUT_S = 120.0
@@ -22,6 +24,11 @@ ROW_TIMEOUT_S = 120.0
 _NO_SAMPLE = (
     "no committed input could be run again, so only the fingerprint has shown that this pipeline "
     "wrote the table"
+)
+_UNPROVEN_CHANGE = (
+    'on_change="replay" cannot accept the changed pipeline, because {}. Use a manifest that lists '
+    'committed inputs whose sources exist. Otherwise pass on_change="reprocess" (--on-change '
+    'reprocess) to replace the output, or "keep" if the change is certain not to affect it'
 )
 _LOST_SAMPLE = (
     "the committed inputs that the job compares with the table have lost their worker or executor "
@@ -34,6 +41,8 @@ def needs_replay(
     spec: JobSpec, snapshot: RunSnapshot, *, has_rows: bool = False, has_stored_inputs: bool = False
 ) -> bool:
     """A job that has committed an output has passed its replay before a restart."""
+    if snapshot.has_unaccepted_pipeline:
+        return True
     # If no input of the table's outputs is known, the replay only reports that.
     has_outputs = snapshot.outputs or has_stored_inputs or (has_rows and not snapshot.changed_count)
     if spec.on_change == "keep" or snapshot.committed_count or not has_outputs:
@@ -67,11 +76,13 @@ class JobReplay:
         self._has_failed = False
         # When the whole sample then runs, for the last time.
         self._last_run_s = math.inf
-        self._differences: tuple[str, ...] = ()
+        self._is_strict = snapshot.has_unaccepted_pipeline
+        # The differences of the `ApplyVerdict` that was issued, if one was.
+        self._differences: tuple[str, ...] | None = None
 
     @property
     def has_verdict(self) -> bool:
-        return not self.is_running or bool(self._differences or self.fault)
+        return not self.is_running or self._differences is not None or bool(self.fault)
 
     def record_bundle(self, bundle: Bundle, time_s: float) -> None:
         """Only rows show that all stages work, but outputs without rows can fill the workers."""
@@ -83,7 +94,7 @@ class JobReplay:
             self._last_run_s = self._context.time_s
         while self.sample and not self.has_verdict:
             if not self.sample.positions:
-                self._skip_comparison()
+                self._skip_comparison(None)
                 return
             is_due = not self._has_failed or self._context.time_s >= self._last_run_s
             if is_due and self._trials.needs_trial:
@@ -101,13 +112,20 @@ class JobReplay:
                 f"raised {failure.format_error()}"
             )
         else:
-            self._differences = verdict.differences
-            self._context.outbox.add_command(ApplyVerdict(self._job.job_id, verdict.differences))
+            self._apply_verdict(verdict.differences)
 
     def finish_verdict(self) -> None:
+        if not self._differences:
+            self._job.history.record_event("replay", "accepted the changed pipeline by replay")
+            self.is_running = False
+            return
         text = f"processing all inputs again, because {self._differences[0]}"
         self._job.history.record_event("replay", text)
         self.has_invalidated_table = True
+
+    def _apply_verdict(self, differences: tuple[str, ...]) -> None:
+        self._differences = differences
+        self._context.outbox.add_command(ApplyVerdict(self._job.job_id, differences))
 
     def _start_trial(self, sample: Sample) -> None:
         context, job = self._context, self._job
@@ -118,14 +136,20 @@ class JobReplay:
                 route=route,
                 sample=sample,
                 positions=positions,
-                first_count=len(positions) if self._has_failed else self._first_count,
+                first_count=len(positions)
+                if self._has_failed or self._is_strict
+                else self._first_count,
                 # An earlier coordinator may have leased the first group when the job started.
                 start_s=context.time_s - job.is_recovered * job.history.get_age("job_started"),
+                second_group_s=_SECOND_GROUP_S,
+                is_strict=self._is_strict,
             )
             self._trials.add_trial(trial)
 
     def _handle_verdict(self, verdict: Verdict) -> None:
-        if verdict.kind == "equal":
+        if verdict.kind == "equal" and self._is_strict:
+            self._apply_verdict(())
+        elif verdict.kind == "equal":
             self.is_running = False
         elif verdict.kind == "different":
             self.reject_pipeline(verdict)
@@ -136,8 +160,13 @@ class JobReplay:
         elif verdict.failure and not self._has_failed:
             self._has_failed = True
         else:
-            self._skip_comparison()
+            self._skip_comparison(verdict.failure)
 
-    def _skip_comparison(self) -> None:
+    def _skip_comparison(self, failure: Failure | None) -> None:
+        if self._is_strict:
+            cause = failure and f"stage {failure.stage!r} raised {failure.format_error()}"
+            reason = f"{cause} for a committed input" if cause else "no committed input can run"
+            self.fault = _UNPROVEN_CHANGE.format(reason)
+            return
         self.is_running, self.notice = False, _NO_SAMPLE
         self._job.history.record_event("replay", self.notice)

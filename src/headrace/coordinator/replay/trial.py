@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple, TypeVar
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.coordinator.agreement import Agreement
 from headrace.coordinator.attribution.controls import ControlLeases
 from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.commands import CompareOutputs, Outbox
@@ -27,8 +28,6 @@ T = TypeVar("T")
 _Steps = Generator[None, None, T]
 _Outputs = dict[int, OutputFiles]
 
-# After its first group, a sample runs as far as it is expected to fit in this time.
-_SECOND_GROUP_S = 10.0
 _RETRY_INTERVAL_S = 2.0
 # A trial that waits this long also runs on another route, and then at growing intervals.
 _COPY_DELAY_S, _COPY_DELAY_FACTOR = 15.0, 4
@@ -61,11 +60,16 @@ class TrialContext:
     routes: RoutePlanner
     controls: ControlLeases
     outbox: Outbox
+    agreement: Agreement
     time_s: float = 0.0
     ids: "itertools.count[int]" = field(default_factory=itertools.count)
     comparison_handlers: dict[int, Callable[[Differences | None], None]] = field(
         default_factory=dict
     )
+
+    def is_replayable(self, position: int) -> bool:
+        """A volatile file that has changed may no longer describe the inputs of earlier jobs."""
+        return position < self.input_count or not self.agreement.has_volatile_change
 
     def handle_comparison(self, event: OutputsCompared) -> None:
         self.comparison_handlers.pop(event.request_id)(event.differences)
@@ -83,6 +87,10 @@ class Trial:
     first_count: int
     # When they were first leased, perhaps by an earlier coordinator.
     start_s: float
+    # The others run as far as they are expected to fit in this time.
+    second_group_s: float
+    # Whether the pipeline has changed, so that no difference has another explanation.
+    is_strict: bool = False
     # If set, only the first rows of each input are computed, and an equal first group suffices.
     max_row_count: int | None = None
     # Selects the admitted workers that arbitrate for a route with candidates.
@@ -92,6 +100,8 @@ class Trial:
     def __post_init__(self) -> None:
         self.progress_s = self.context.time_s
         self._failure: Failure | None = None
+        # Only the failure of a fetch is certain not to come from the user's code.
+        self._has_stage_failed = False
         self._steps = self._run_trial()
 
     def advance(self) -> Verdict | None:
@@ -112,14 +122,17 @@ class Trial:
         if rest and self._failure and not any(files.paths for files in outputs.values()):
             return Verdict("skipped", self.route, failure=self._failure)
         elapsed_s = max(0.1, self.context.time_s - self.start_s)
-        rest = rest[: int(len(first) * _SECOND_GROUP_S / elapsed_s)]
+        rest = rest[: int(len(first) * self.second_group_s / elapsed_s)]
         is_enough = rest and self.max_row_count and self._is_comparable(outputs)
         if is_enough and self._is_random((yield from self._compare_outputs(None, outputs))):
             return Verdict("equal", self.route)
         outputs |= yield from self._run_inputs(self.route, rest, "replay")
-        if not self._is_comparable(outputs):
+        if not self._is_comparable(outputs) or (self.is_strict and self._has_stage_failed):
             return Verdict("skipped", self.route, failure=self._failure)
         differences = yield from self._compare_outputs(None, outputs)
+        if self.is_strict:
+            kind: Literal["different", "equal"] = "different" if differences else "equal"
+            return Verdict(kind, self.route, tuple(differences.values()))
         if self._is_random(differences):
             return Verdict("equal", self.route)
         if control := self._plan_control():
@@ -156,20 +169,17 @@ class Trial:
         """
         alternatives = [differences, (yield from self._compare_outputs(control_outputs, outputs))]
         roles: list[ControlRole] = ["repeated_replay", "fresh_replay"]
+        renewed_ids = self.context.hosts.membership.candidate_ids.intersection(self.route.values())
         for role in roles:
             if any(map(self._is_random, alternatives)):
                 break
-            if role == "fresh_replay":
-                # Admitted workers load their models again only if that can explain the difference.
-                candidate_ids = self.context.hosts.membership.candidate_ids
-                renewed_ids = candidate_ids.intersection(self.route.values())
-                repeated = yield from self._repeat_inputs(self.route, outputs, role, renewed_ids)
-                varying = yield from self._compare_outputs(outputs, repeated)
-                if not any(self._is_random(item, varying) for item in alternatives):
-                    break
-            repeated = yield from self._repeat_inputs(control, control_outputs, role)
-            varying = yield from self._compare_outputs(control_outputs, repeated)
-            self.sample.random_paths.update(varying)
+            # They repeat the inputs, and load their models again, only if that can explain it.
+            repeated = yield from self._repeat_inputs(self.route, outputs, role, renewed_ids)
+            varying = yield from self._compare_outputs(outputs, repeated)
+            if any(self._is_random(item, varying) for item in alternatives):
+                repeated = yield from self._repeat_inputs(control, control_outputs, role)
+                varying = yield from self._compare_outputs(control_outputs, repeated)
+                self.sample.random_paths.update(varying)
         if any(map(self._is_random, alternatives)):
             return Verdict("equal", self.route)
         return self._build_verdict(differences)._replace(has_control=True)
@@ -179,6 +189,8 @@ class Trial:
 
     def _is_comparable(self, outputs: _Outputs) -> bool:
         """An input that the manifest lacks is compared only if it gives rows."""
+        if self.is_strict and self.sample.row_counts:
+            return not self.sample.row_counts.keys().isdisjoint(outputs)
         return any(key < self.context.input_count or files.paths for key, files in outputs.items())
 
     def _is_random(self, differences: Differences, varying: Iterable[FieldPath] = ()) -> bool:
@@ -198,8 +210,10 @@ class Trial:
         """These inputs have just succeeded, so if all of them fail, that is probably transient."""
         context = self.context
         deadline_s = context.time_s + MIN_OUTAGE_TIMEOUT_S
-        if renewed_ids is None:
-            renewed_ids = route.values() if role == "fresh_replay" else ()
+        if role != "fresh_replay":
+            renewed_ids = ()
+        elif renewed_ids is None:
+            renewed_ids = route.values()
         while True:
             retry_s = context.time_s + _RETRY_INTERVAL_S
             outputs = yield from self._run_inputs(route, positions, role, renewed_ids)
@@ -218,7 +232,7 @@ class Trial:
     ) -> _Steps[_Outputs]:
         """Return the outputs of those of `positions` that succeed."""
         context, reports = self.context, []
-        if not (positions := list(positions)):
+        if not (positions := list(filter(context.is_replayable, positions))):
             return {}
         if not context.routes.is_usable(route):
             raise _TrialLostError
@@ -243,13 +257,18 @@ class Trial:
                 outputs[position] = result
                 del self.sample.loss_counts[position]
             elif isinstance(result, Failure):
-                self._failure = result
+                is_fetch = any(
+                    s.name == result.stage and "fetch" in (s.kind, s.name)
+                    for s in context.hosts.membership.stages
+                )
+                if not (is_fetch and self._has_stage_failed):
+                    self._failure, self._has_stage_failed = result, not is_fetch
             else:
                 is_lost = True
                 self.sample.loss_counts[position] += 1
         if is_lost:
             raise _TrialLostError
-        return outputs
+        return {key: files for key, files in outputs.items() if context.is_replayable(key)}
 
     def _compare_outputs(self, old: _Outputs | None, new: _Outputs) -> _Steps[Differences]:
         """Compare the inputs that both have. None stands for the stored outputs."""
@@ -259,12 +278,15 @@ class Trial:
             results.append(differences)
             self.request_advance()
 
-        new = {key: files for key, files in new.items() if old is None or key in old}
+        positions = filter(context.is_replayable, new)
+        new = {key: new[key] for key in positions if old is None or key in old}
         old_files = {key: (self.sample.files if old is None else old).get(key) for key in new}
         request_id = next(context.ids)
         context.comparison_handlers[request_id] = handle_differences
         is_check = self.max_row_count is not None
-        command = CompareOutputs(context.job_id, request_id, old_files, new, is_check)
+        command = CompareOutputs(
+            context.job_id, request_id, old_files, new, is_check, self.is_strict
+        )
         context.outbox.add_command(command)
         while not results:
             yield

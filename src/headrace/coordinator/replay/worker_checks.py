@@ -23,6 +23,8 @@ from headrace.protocol.messages.job import WorkerSpec
 
 # About one batch: a check starts with inputs that have this many rows, but with few inputs.
 CHECKED_ROW_COUNT, _MAX_FIRST_GROUP_COUNT = 16, 4
+# A check whose first inputs differ runs more of them, to tell a difference from noise.
+_SECOND_GROUP_S = 3.0
 # The storage reads the rows of a sample once for all workers, so a sample is kept this long.
 _SAMPLE_AGE_S = 600.0
 # The delay before another trial doubles each time, from the first two of these.
@@ -252,6 +254,7 @@ class WorkerChecks:
                 positions=positions,
                 first_count=len(positions) if has_failed else _count_first_group(sample, positions),
                 start_s=context.time_s,
+                second_group_s=_SECOND_GROUP_S,
                 max_row_count=CHECKED_ROW_COUNT,
                 variant=variant,
                 request_advance=partial(self._mark_due, worker_id),

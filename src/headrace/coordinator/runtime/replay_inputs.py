@@ -22,6 +22,8 @@ from headrace.protocol.messages.job import InputRecord, JobSpec, compute_name_ch
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
 from headrace.protocol.messages.source import ResultSource, WebDatasetSource
 from headrace.sources.manifest import Manifest
+from headrace.sources.versions import get_version
+from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, decode_reference
 from headrace.storage.reachability import read_object_digests
 from headrace.storage.uri import redact_text
 from headrace.table.commit.committer import TableCommitter
@@ -43,7 +45,8 @@ from headrace.table.replay.stored_inputs import (
     build_stored_input,
     load_plain_row,
     read_stored_inputs,
-    write_current_inputs,
+    remove_deleted_inputs,
+    stage_stored_inputs,
 )
 from headrace.units import MIB
 
@@ -51,8 +54,6 @@ from headrace.units import MIB
 # the sample has this many others.
 _CANDIDATE_COUNTS, _MIN_NONEMPTY_COUNT = (64, 4096, 65_536), 4
 _RARE_SEARCH_COUNT, _RARE_SEARCH_BYTES = 2048, 4 * MIB
-# The first lists every input in each job. With the second, a changed shard would fail the job.
-_UNSTORED_SOURCES = (ResultSource, WebDatasetSource)
 _CALENDAR_NAME_PATTERN = re.compile("week|(^|_)(date|day|month|year)($|_)", re.I)
 
 
@@ -76,14 +77,18 @@ class ReplayInputs:
         # Many workers are compared with the same committed outputs.
         self._read_output = lru_cache(2 * SAMPLE_COUNT)(partial(read_output, store))
         self._get_input_id = lru_cache(4 * SAMPLE_COUNT)(self._find_input_id)
+        self._reads_shards = isinstance(spec.source, WebDatasetSource)
+        # A source table lists every input in each job.
         self._stores_inputs = not (
-            spec.name_checksums is None or isinstance(spec.source, _UNSTORED_SOURCES)
+            spec.name_checksums is None or isinstance(spec.source, ResultSource)
         )
 
     def load_unlisted_inputs(self) -> bool:
         """Return whether the table stores an input that the manifest lacks."""
         if self._stores_inputs and not self._unlisted_inputs:
-            inputs = self._remove_listed_inputs(read_stored_inputs(self._store).inputs)
+            store, chain = self._store, self._committer.chain
+            inputs = self._remove_listed_inputs(read_stored_inputs(store, chain).inputs)
+            inputs = remove_deleted_inputs(store, chain, inputs)
             positions = enumerate(inputs[:MAX_STORED_INPUT_COUNT], self._manifest.input_count)
             self._unlisted_inputs = dict(positions)
         return bool(self._unlisted_inputs)
@@ -126,11 +131,11 @@ class ReplayInputs:
                 row_count = max(outputs[position].row_count, others[position].row_count)
                 outputs[position] = outputs[position]._replace(row_count=row_count)
         unlisted_positions = new.keys() & self._unlisted_inputs
-        if self._sample and None in command.old.values():
+        if self._sample and None in command.old.values() and not command.is_strict:
             for position in self._sample.list_dropped_inputs(new, unlisted_positions):
                 del new[position]
         ignored_columns = set(self._spec.volatile_columns)
-        if unlisted_positions or command.ignores_calendar:
+        if (unlisted_positions or command.ignores_calendar) and not command.is_strict:
             for output in (*old.values(), *new.values()):
                 ignored_columns.update(_list_calendar_columns(output.rows.schema))
         differences = compare_outputs(
@@ -171,34 +176,52 @@ class ReplayInputs:
 
         return [restore_schema(item) if item.position in epochs else item for item in records]
 
-    def record_commit(self, bundles: list[Bundle], *, is_final: bool) -> None:
-        """Store a sample after the job's first output, and after its last one."""
+    def prepare_commit(self, bundles: list[Bundle], *, is_final: bool) -> None:
+        """Store a sample with the commit of the job's first output, and with its last commit."""
         for bundle in bundles:
             has_rows = map(any, zip(*bundle.row_counts, strict=True))
             self._positions_with_rows.update(
                 islice(compress(bundle.positions, has_rows), SAMPLE_COUNT)
             )
-        committed_count = self._committer.job_totals.committed_count
-        if committed_count and (is_final or not self._has_saved):
+        has_outputs = bundles or self._committer.job_totals.committed_count
+        if has_outputs and (is_final or not self._has_saved):
             self._has_saved = True
-            # The outputs are committed. A later job reports the lack of a sample.
+            # The outputs matter more. A later job reports the lack of a sample.
             with suppress(StorageError, TableError):
-                stored = StoredInputs(self._select_stored_inputs(is_final), self._source_schemas)
-                write_current_inputs(self._store, stored)
+                inputs = self._select_stored_inputs(bundles, is_final)
+                stored = StoredInputs(inputs, self._source_schemas)
+                if stored != read_stored_inputs(self._store, self._committer.chain):
+                    stage_stored_inputs(self._committer.chain, stored)
 
-    def _select_stored_inputs(self, is_final: bool) -> list[StoredInput]:
+    def _select_stored_inputs(self, bundles: list[Bundle], is_final: bool) -> list[StoredInput]:
+        """`bundles` are about to be committed."""
         if not self._stores_inputs:
             return []
         positions = select_candidates(self._positions_with_rows, SAMPLE_COUNT)
         if len(positions) < SAMPLE_COUNT and (progress := self._committer.progress):
-            positions |= select_candidates(progress.outputs - progress.stale, SAMPLE_COUNT)
+            outputs = BitMap.union(
+                progress.outputs - progress.stale, *(b.positions for b in bundles)
+            )
+            positions |= select_candidates(outputs, SAMPLE_COUNT)
         versions = self._manifest.read_versions(positions).tolist()
-        records, schema = self._manifest.read_inputs(positions), self._committer.schema
-        columns = build_file_schema(schema).names if schema else []
-        read_sample = cache(lambda: self._select_outputs({r.position: r.input_id for r in records}))
+        records = self._manifest.read_inputs(positions)
+        schemas = {self._committer.schema, *(bundle.schema for bundle in bundles)}
+        columns = {name for item in filter(None, schemas) for name in build_file_schema(item).names}
+
+        @cache
+        def read_outputs() -> dict[int, Output]:
+            files = {key: b.locate_output(key) for b in bundles for key in positions & b.positions}
+            input_ids = {r.position: r.input_id for r in records if r.position not in files}
+            committed = self._select_outputs(input_ids).stored_outputs if input_ids else {}
+            return committed | self._read_outputs(files)
 
         def is_in_output(position: int, column: str, value: object) -> bool:
-            return column in columns and read_sample().has_value(position, column, value)
+            if self._reads_shards and column in (KEY_COLUMN, REFERENCE_COLUMN):
+                return True  # The id has the key, and the reference has only offsets.
+            output = read_outputs().get(position) if column in columns else None
+            if not (output and column in output.rows.column_names):
+                return False
+            return bool(output.rows[column][0].as_py() == value)
 
         inputs = [
             build_stored_input(
@@ -250,11 +273,20 @@ class ReplayInputs:
     def _list_unchanged_inputs(self) -> dict[int, str]:
         """A fetch from a host or bucket that is gone would hold all commits, or fail the job."""
         digests = self._read_digests(self._unlisted_inputs.values())
+        get_shard_version = cache(get_version)
+
+        def is_sample_current(item: StoredInput) -> bool:
+            with suppress(StorageError, OSError, LookupError, ValueError):
+                reference = decode_reference(load_plain_row(item.build_record(0)))
+                return reference.version == get_shard_version(item.uri)
+            return False
+
         return {
             position: item.input_id
             for position, item in self._unlisted_inputs.items()
             if item.object_digest in ("", digests.get(item.uri))
             and (item.uri in digests or not self._is_remote_fetch(item.uri))
+            and (not self._reads_shards or (item.uri in digests and is_sample_current(item)))
         }
 
     def _read_digests(self, inputs: Iterable[StoredInput]) -> dict[str, str]:
@@ -263,7 +295,7 @@ class ReplayInputs:
         return read_object_digests(sorted(uris), max_concurrency)
 
     def _is_remote_fetch(self, uri: str) -> bool:
-        return self._fetch_stage is not None and "://" in uri
+        return (self._fetch_stage is not None or self._reads_shards) and "://" in uri
 
     def _select_outputs(
         self, input_ids: dict[int, str], preferred_positions: BitMap | None = None
@@ -292,7 +324,8 @@ class ReplayInputs:
         schema = json.loads(source.snapshot.schema)
         if source.columns is not None:
             schema["fields"] = [item for item in schema["fields"] if item["name"] in source.columns]
-        schemas, text = read_stored_inputs(self._store).source_schemas, json.dumps(schema)
+        schemas = read_stored_inputs(self._store, self._committer.chain).source_schemas
+        text = json.dumps(schema)
         is_unchanged = schemas and schemas[max(schemas)] == text
         return schemas if is_unchanged else schemas | {self._committer.epoch: text}
 

@@ -31,7 +31,7 @@ from headrace.table.commit.committer import Progress, TableCommitter
 from headrace.table.commit.job_marker import write_marker
 from headrace.table.commit.job_order import build_marker
 from headrace.table.commit.manifest_join import ManifestBatch
-from headrace.table.commit.pipelines import PipelineFingerprint, build_refusal
+from headrace.table.commit.pipelines import PipelineFingerprint, build_replay_refusal
 from headrace.table.commit.preparation import PreparedTable, TablePrefetch
 from headrace.table.maintenance.rewrite_pools import RewritePool
 
@@ -121,6 +121,7 @@ class RunStorage:
             stale_errors=progress.errors & progress.stale,
             duplicates=progress.duplicates,
             is_audited=is_audited,
+            has_unaccepted_pipeline=committer.has_unaccepted_pipeline,
             changed_count=committer.job_changed_count + len(progress.stale),
             replacement_groups=groups,
             committed_count=committer.job_totals.committed_count,
@@ -152,9 +153,12 @@ class RunStorage:
         return self.replay_inputs.select_sample(progress.outputs - progress.stale)
 
     def apply_verdict(self, differences: tuple[str, ...]) -> None:
-        if self._spec.on_change != "reprocess":
-            raise build_refusal(list(differences))
-        self.committer.invalidate_outcomes()
+        if not differences:
+            self.committer.accept_pipeline()
+        elif self._spec.on_change == "reprocess":
+            self.committer.invalidate_outcomes()
+        else:
+            raise build_replay_refusal(list(differences))
 
     def read_inputs(self, positions: BitMap, *, is_repetition: bool = False) -> list[InputRecord]:
         """Return the inputs of a lease, and keep their versions while their blocks are decoded."""
@@ -180,6 +184,7 @@ class RunStorage:
         if commit.bundles or is_final:
             self._check_declaration()
         if positions or not commit.type_check:
+            self.replay_inputs.prepare_commit(commit.bundles, is_final=commit.is_final)
             self.committer.commit(
                 commit.bundles,
                 errors,
@@ -189,7 +194,6 @@ class RunStorage:
             )
         if commit.type_check:
             self.committer.resolve_type_conflicts(self._iterate_processed_inputs, commit.type_check)
-        self.replay_inputs.record_commit(commit.bundles, is_final=commit.is_final)
         return errors
 
     def finish_run(self) -> str:

@@ -9,7 +9,7 @@ from headrace.protocol.messages.source import SourceSpec
 from headrace.protocol.release import get_release
 
 StageKind = Literal["fetch", "map", "flat_map", "filter", "map_batches", "write"]
-OnChange = Literal["error", "reprocess", "keep"]
+OnChange = Literal["error", "replay", "reprocess", "keep"]
 
 DEFAULT_TIMEOUT_S = 600.0
 # The `__name__` of the user's script under `python`, and under `headrace run`.
@@ -90,8 +90,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     version: str = ""
     # The columns that replay does not compare.
     volatile_columns: list[str] = []
-    # A filter or flat_map modifies its state, so it may drop rows that earlier inputs had.
-    may_deduplicate: bool = False
     # The CRC-32 of each name and string constant in the user's code, which may name a column.
     # None in a job that an earlier release has saved.
     name_checksums: list[int] | None = None

@@ -29,6 +29,7 @@ from headrace.table.commit.job_marker import build_marker_path
 from headrace.table.commit.ownership import Draft, OwnedTable
 from headrace.table.commit.pipelines import (
     PipelineFingerprint,
+    list_differences,
     record_files,
     select_revision,
     update_fingerprint,
@@ -173,6 +174,16 @@ class TableCommitter:
         return schema != stored_schema and bool(list_conflicts(stored_schema, schema))
 
     @property
+    def chain(self) -> RecordChain:
+        return self._table.chain
+
+    @property
+    def has_unaccepted_pipeline(self) -> bool:
+        """Whether the job's pipeline differs from the table's, so that a replay must accept it."""
+        summary = self._summary
+        return bool(list_differences(summary.pipelines[summary.revision], self._pipeline))
+
+    @property
     def recorded_files(self) -> list[Observation]:
         """What the stages have read for the outputs of the current revision."""
         summary = self._summary
@@ -307,6 +318,11 @@ class TableCommitter:
                 set(preferred_positions or ()),
             )
         )
+
+    def accept_pipeline(self) -> None:
+        """Commit the job's pipeline as that of the current revision."""
+        self._adopt_pipeline([])
+        self._table.commit_draft("SET PIPELINE", lambda: Draft(Change(job_id=self._job_id)))
 
     def invalidate_outcomes(self) -> None:
         """Commit a new revision, for which all outcomes are stale. Then open the table again."""
@@ -585,7 +601,7 @@ def _select_revision(
     pipelines = summary.pipelines
     if not pipelines and (text := log.get_metadata().configuration.get(_PIPELINE_PROPERTY)):
         pipelines = [msgspec.json.decode(text, type=PipelineFingerprint)]
-    if on_change == "error" and not summary.table_totals.committed_count:
+    if on_change in ("error", "replay") and not summary.table_totals.committed_count:
         on_change = "reprocess"  # Only error entries are replaced.
     return select_revision(pipelines, summary.revision, pipeline, on_change)
 

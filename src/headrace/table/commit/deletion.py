@@ -19,7 +19,7 @@ from headrace.table.commit.records import Change, IndexEntry, Outcome
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S
 from headrace.table.index.stored_urls import find_stored_ids
 from headrace.table.maintenance.rewrite_pools import RewritePool
-from headrace.table.replay.stored_inputs import delete_stored_inputs
+from headrace.table.replay.stored_inputs import delete_unused_inputs, stage_input_removal
 
 if TYPE_CHECKING:
     from headrace.table.index.search import InputStates
@@ -85,7 +85,7 @@ def commit_deletion(
     `is_final` closes all epochs, so that a vacuum erases the uncommitted files of fenced jobs,
     which can have rows of `input_ids`.
     """
-    delete_stored_inputs(table.store, input_ids)
+    stage_input_removal(table.store, table.chain, input_ids)
     record_deleted_files(table.store, input_ids)
     states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
     output_ids = set(compress(input_ids, states.has_output))
@@ -109,8 +109,8 @@ def commit_deletion(
         return Draft(change, rewrites=rewrites)
 
     table.commit_draft("DELETE", build_draft)
-    delete_stored_inputs(table.store, input_ids)  # A fenced job may have stored them meanwhile.
     table.chain.mark_committed()
+    delete_unused_inputs(table.store, table.chain)
     return output_ids | error_ids
 
 

@@ -1,5 +1,6 @@
 """The identity of the pipeline that writes a table, and the effect of a change to it."""
 
+import re
 from typing import Self
 
 from msgspec import Struct
@@ -11,6 +12,8 @@ from headrace.protocol.messages.job import JobSpec, OnChange
 from headrace.protocol.messages.observation import Observation
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
+_VERSION_PREFIX = "version was "
+_COLUMN_PATTERN = re.compile(r"column '([^'.]+)")
 _ORDER_REMEDY = (
     " If the order of a dict varies between runs, as after group_by, build it with "
     'dict(sorted(...)) and pass "replay" once.'
@@ -40,7 +43,7 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
     """Describe each difference that can change an outcome."""
     differences = []
     if old.version != new.version:
-        differences.append(f"version was {old.version!r} and is {new.version!r}")
+        differences.append(f"{_VERSION_PREFIX}{old.version!r} and is {new.version!r}")
     if old.stages != new.stages:
         differences.append(f"the stages were {old.stages} and are {new.stages}")
     # The digests of a job that was submitted under format version 1 are empty.
@@ -54,14 +57,34 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
 
 
 def build_refusal(differences: list[str]) -> TableError:
+    """Return the error for a job whose fingerprint has `differences`."""
+    may_replay = not differences[0].startswith(_VERSION_PREFIX)
+    replay_remedy = 'Pass on_change="replay" (--on-change replay) if the change is harmless. '
     return TableError(
-        "the table holds the output of another pipeline: "
-        f"{'; '.join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])}. Pass "
-        'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
-        "change does not affect it or if an UPDATE has changed the stored values, or use another "
-        "table URI. List columns that may differ between runs in write_delta(volatile_columns=...)."
-        f"{_describe_remedies(differences)}"
+        f"{_describe_differences(differences)}. {replay_remedy if may_replay else ''}Pass "
+        'on_change="reprocess" (--on-change reprocess) to replace that output, or use another '
+        f"table URI.{_describe_remedies(differences)}"
     )
+
+
+def build_replay_refusal(differences: list[str]) -> TableError:
+    """Return the error for a job whose replay has found `differences`."""
+    matches = filter(None, map(_COLUMN_PATTERN.match, differences))
+    columns = list(dict.fromkeys(match[1] for match in matches))[:_MAX_REPORTED_DIFFERENCE_COUNT]
+    column_remedy = (
+        " If such a column may differ between runs, as a date or the bytes of a threaded encoder "
+        f"do, pass write_delta(volatile_columns={columns})."
+    )
+    return TableError(
+        f'{_describe_differences(differences)}. Pass on_change="reprocess" (--on-change reprocess) '
+        'to replace that output, "keep" to add to it regardless, as after an UPDATE of its values, '
+        f"or use another table URI.{column_remedy if columns else ''}"
+    )
+
+
+def _describe_differences(differences: list[str]) -> str:
+    text = "; ".join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])
+    return f"the table holds the output of another pipeline: {text}"
 
 
 def build_file_refusal(difference: str, path: str) -> TableError:
@@ -97,7 +120,7 @@ def select_revision(
     later jobs are compared only with the rows that were written from then on.
 
     Raises:
-        TableError: `pipeline` differs from the current one, and `on_change` is "error".
+        TableError: `pipeline` differs from the current one, and `on_change` does not allow that.
     """
     if not pipelines:
         return [pipeline], 0
@@ -120,7 +143,9 @@ def select_revision(
         return [*pipelines, replace(pipeline, kept_revisions=kept_revisions)], len(pipelines)
     if not (differences := list_differences(pipelines[revision], pipeline)):
         return pipelines, revision
-    if on_change == "error":
+    if on_change == "replay" and pipelines[revision].version == pipeline.version:
+        return pipelines, revision  # `update_fingerprint` follows if the replay is equal.
+    if on_change != "reprocess":
         raise build_refusal(differences)
     if equal_revisions:
         return pipelines, equal_revisions[-1]

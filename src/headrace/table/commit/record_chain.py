@@ -29,11 +29,13 @@ from headrace.table.delta.table_store import TableStore, run_concurrently
 from headrace.units import MIB
 
 T = TypeVar("T")
-ObjectKind = Literal["record", "ids", "files", "committed"]
+ObjectKind = Literal["record", "ids", "files", "committed", "replay"]
 
 # A chain that reaches either limit is replaced by a snapshot. They bound recovery time and memory.
 MAX_CHAIN_LENGTH = 300
 MAX_CHAIN_BYTES = 16 * MIB
+# Format version 3 overwrote this object, and no record named it.
+_MUTABLE_INPUTS_PATH = f"{PROGRESS_DIRECTORY}/replay.json"
 
 
 class RecordChain:
@@ -65,6 +67,11 @@ class RecordChain:
     def has_entries(self) -> bool:
         return bool(self.summary.archive_ids or self._list_recent_entries())
 
+    @property
+    def stored_inputs_path(self) -> str:
+        object_id = self.summary.stored_inputs_id
+        return self._build_path(object_id, "replay") if object_id else _MUTABLE_INPUTS_PATH
+
     def read_record(self, record_id: int) -> Record:
         return self._read_object(record_id, "record", Record)
 
@@ -89,6 +96,28 @@ class RecordChain:
         if pending:
             archive_ids.append(self._write_archive(pending, []))
         self.update_summary(archive_ids=self.summary.archive_ids + archive_ids)
+
+    def stage_stored_inputs(self, data: bytes) -> None:
+        """Write `data` as a new object, which replaces the stored inputs with the next record."""
+        self.last_object_id += 1
+        self._put_once(self._build_path(self.last_object_id, "replay"), data)
+        self.update_summary(stored_inputs_id=self.last_object_id)
+
+    def list_unused_inputs(self, paths: Iterable[str]) -> list[str]:
+        """Return those of `paths` with stored inputs that no later record can name.
+
+        The head must be committed. A fenced job's object precedes it, whenever it is written.
+        """
+        head_path, current_path = self._build_path(self.head_id, "record"), self.stored_inputs_path
+        return [
+            path
+            for path in paths
+            if path != current_path
+            and (
+                path == _MUTABLE_INPUTS_PATH
+                or (path.endswith(".replay") and self._path_prefix < path < head_path)
+            )
+        ]
 
     def write_record(self, change: Change) -> tuple[int, Record]:
         """Make a record of `change` durable. It has no effect until a log entry points to it."""
@@ -140,15 +169,15 @@ class RecordChain:
         if self.has_staged_state:
             return  # The committed head still refers to the records that were archived.
         referenced_paths = {
+            self.stored_inputs_path,
             *(self._build_path(record_id, "record") for record_id in self.changes),
             *(self._build_path(archive_id, "ids") for archive_id in self.summary.archive_ids),
             *(self._build_path(archive_id, "files") for archive_id in self._get_file_archive_ids()),
         }
         head_path = self._build_path(self.head_id, "record")
         paths = {info.path for info in self._store.list_objects(PROGRESS_DIRECTORY)}
-        self._store.delete(
-            [path for path in paths - referenced_paths if self._path_prefix < path < head_path]
-        )
+        unused_paths = {p for p in paths - referenced_paths if self._path_prefix < p < head_path}
+        self._store.delete(sorted(unused_paths.union(self.list_unused_inputs(paths))))
 
     def _archive_changes(self) -> None:
         archive_ids = self.summary.archive_ids
@@ -163,14 +192,15 @@ class RecordChain:
     def _write_objects(self, objects: dict[ObjectKind, object]) -> int:
         self.last_object_id += 1
         run_concurrently(
-            partial(self._put_once, self._build_path(self.last_object_id, kind), value)
+            partial(
+                self._put_once, self._build_path(self.last_object_id, kind), encode_object(value)
+            )
             for kind, value in objects.items()
         )
         return self.last_object_id
 
-    def _put_once(self, path: str, value: object) -> None:
+    def _put_once(self, path: str, data: bytes) -> None:
         """Never overwrite, because two jobs can share an epoch if the log has lost the first."""
-        data = encode_object(value)
         if not self._store.put_if_absent(path, data):
             with suppress(ObjectNotFoundError):
                 if self._store.read(path) == data:

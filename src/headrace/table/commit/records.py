@@ -125,6 +125,8 @@ class Summary(Struct, kw_only=True):
     collected_epoch: int = 0
     # The archives that hold the index entries and file paths of pruned records.
     archive_ids: list[int] = []
+    # The object with the stored inputs. 0 stands for the `replay.json` of earlier releases.
+    stored_inputs_id: int = 0
 
     def list_current_revisions(self) -> list[int]:
         """Return `revision` and those that it has kept. Outcomes of any other one are stale."""

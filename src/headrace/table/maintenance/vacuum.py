@@ -131,6 +131,8 @@ class _VacuumPlan:
         for log in (snapshot.log, snapshot.error_table.log):
             if log.state.metadata:
                 self._select_files(log, objects, retention_hours)
+        if snapshot.log.state.transactions.get(RECORD_ID_TRANSACTION) == snapshot.chain.head_id:
+            self.expired_paths += snapshot.chain.list_unused_inputs(info.path for info in objects)
 
     def try_execute(self) -> bool:
         """Delete `expired_paths`, or return False if the plan must be made again."""

@@ -122,11 +122,6 @@ class ReplaySample:
             stored_outputs = list(pool.map(partial(read_output, store), input_ids, files))
         self.stored_outputs = dict(zip(self.positions, stored_outputs, strict=True))
 
-    def has_value(self, position: int, column: str, value: object) -> bool:
-        """Return whether the first stored row of an input of the sample has `value` in `column`."""
-        output = self.stored_outputs.get(position)
-        return bool(output and output.row_count and output.rows[column][0].as_py() == value)
-
     def list_dropped_inputs(
         self, outputs: Mapping[int, Output], unlisted_positions: Collection[int]
     ) -> list[int]:

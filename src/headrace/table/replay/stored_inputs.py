@@ -1,7 +1,7 @@
 """The source rows of a few committed inputs, which a job replays if its manifest lacks them.
 
-The object is a hint outside the commit protocol: an entry counts only if the index has its version.
-It is JSON, so that write access to a table does not allow running code on workers.
+Each version is an immutable object that a record names. An entry counts only if the index has its
+input's version. It is JSON, so that write access to a table does not run code on workers.
 """
 
 import datetime
@@ -24,17 +24,17 @@ from headrace.batch.omitted_value import OmittedValue
 from headrace.protocol.messages.job import InputRecord
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import redact_text
-from headrace.table.commit.record_chain import load_chain
-from headrace.table.delta.delta_log import DeltaLog
+from headrace.table.commit.record_chain import RecordChain
 from headrace.table.delta.layout import PROGRESS_DIRECTORY
 from headrace.table.delta.table_store import TableStore
 from headrace.units import KIB
 
-_PATH = f"{PROGRESS_DIRECTORY}/replay.json"
 _MAX_ROW_BYTES = 64 * KIB
 # Free text and connection strings must not match. Only a directory may have "=", as in Hive.
 _URI_PATTERN = re.compile(r"(\w+://[\w.:@-]*)?/([\w.%+~=-]*/)*[\w.%+~-]+\.\w{2,5}")
 _DIGEST_PATTERN = re.compile(r"(sha256:|md5:)?[0-9a-f]{32,64}", re.I)
+# A number in a CSV manifest, such as the start of a segment. Longer ones may be confidential.
+_NUMBER_PATTERN = re.compile(r"\s*[-+]?\d{0,6}(\.\d*)?\s*")
 _SUBSTITUTES = {
     type(value).__name__: value for value in ("7919", b"7919", 7919, 7919.5, True, [7919], {"x": 1})
 }
@@ -113,8 +113,9 @@ def build_stored_input(
         is_key = isinstance(value, str | int) and str(value) in (record.input_id, record.uri)
         if value is None or is_key:
             return value
-        is_uri = isinstance(value, str) and _URI_PATTERN.fullmatch(value)
-        is_allowed = is_named(name) and (is_uri or isinstance(value, int | float))
+        patterns = (_URI_PATTERN, _NUMBER_PATTERN)
+        is_plain_text = isinstance(value, str) and any(item.fullmatch(value) for item in patterns)
+        is_allowed = is_named(name) and (is_plain_text or isinstance(value, int | float))
         # A digest is no secret, but only the option tells it from a key of the same length.
         is_digest = isinstance(value, str) and _DIGEST_PATTERN.fullmatch(value.strip())
         is_checksum = is_digest and is_named(f"checksum_column={name}")
@@ -137,10 +138,10 @@ def load_plain_row(record: InputRecord) -> dict[str, Any]:
     return dict(_DataUnpickler(io.BytesIO(record.row)).load())
 
 
-def read_stored_inputs(store: TableStore) -> StoredInputs:
+def read_stored_inputs(store: TableStore, chain: RecordChain) -> StoredInputs:
     """Return no inputs if the object is missing or damaged."""
     try:
-        stored = msgspec.json.decode(store.read(_PATH), type=StoredInputs)
+        stored = msgspec.json.decode(store.read(chain.stored_inputs_path), type=StoredInputs)
         for item in stored.inputs:
             item.build_record(0)
     except (ObjectNotFoundError, ArithmeticError, LookupError, TypeError, ValueError):
@@ -148,37 +149,39 @@ def read_stored_inputs(store: TableStore) -> StoredInputs:
     return stored
 
 
-def write_stored_inputs(store: TableStore, stored: StoredInputs) -> None:
-    store.put(_PATH, msgspec.json.encode(stored))
-
-
-def write_current_inputs(store: TableStore, stored: StoredInputs) -> None:
-    """Write `stored` without the inputs that have no output, also if a deletion runs meanwhile."""
-    written = None
-    while (stored := _remove_deleted_inputs(store, stored)) != written:
-        write_stored_inputs(store, written := stored)
-
-
-def _remove_deleted_inputs(store: TableStore, stored: StoredInputs) -> StoredInputs:
+def remove_deleted_inputs(
+    store: TableStore, chain: RecordChain, inputs: list[StoredInput]
+) -> list[StoredInput]:
+    """Omit those without an output, which a fenced job of an earlier release may have stored."""
     from headrace.table.index.search import search_index  # It imports pyarrow.
 
-    if not (input_ids := list(dict.fromkeys(item.input_id for item in stored.inputs))):
-        return stored
-    (log := DeltaLog(store)).refresh()
-    chain = load_chain(store, log)
+    if chain.summary.stored_inputs_id or not inputs:
+        return inputs
+    input_ids = list(dict.fromkeys(item.input_id for item in inputs))
     states = search_index(
-        store, chain, lambda i: i.find_ids(input_ids), selected_ids=set(input_ids)
+        store, chain, lambda index: index.find_ids(input_ids), selected_ids=set(input_ids)
     )
     output_ids = set(compress(input_ids, states.has_output))
-    inputs = [item for item in stored.inputs if item.input_id in output_ids]
-    return msgspec.structs.replace(stored, inputs=inputs)
+    return [item for item in inputs if item.input_id in output_ids]
 
 
-def delete_stored_inputs(store: TableStore, input_ids: Collection[str]) -> None:
-    stored = read_stored_inputs(store)
+def stage_stored_inputs(chain: RecordChain, stored: StoredInputs) -> None:
+    """Let the next record of `chain` name `stored`."""
+    chain.stage_stored_inputs(msgspec.json.encode(stored))
+
+
+def stage_input_removal(store: TableStore, chain: RecordChain, input_ids: Collection[str]) -> None:
+    """Let the next record of `chain` name stored inputs without `input_ids`."""
+    stored = read_stored_inputs(store, chain)
     if deleted_ids := {item.input_id for item in stored.inputs}.intersection(input_ids):
         inputs = [item for item in stored.inputs if item.input_id not in deleted_ids]
-        write_stored_inputs(store, msgspec.structs.replace(stored, inputs=inputs))
+        stage_stored_inputs(chain, msgspec.structs.replace(stored, inputs=inputs))
+
+
+def delete_unused_inputs(store: TableStore, chain: RecordChain) -> None:
+    """Delete the objects with stored inputs that the committed head of `chain` does not name."""
+    paths = (info.path for info in store.list_objects(PROGRESS_DIRECTORY))
+    store.delete(chain.list_unused_inputs(paths))
 
 
 class _DataUnpickler(pickle.Unpickler):

@@ -27,7 +27,7 @@ from headrace.table.commit.ownership import Draft, OwnedTable
 from headrace.table.commit.records import Change, IndexEntry, Outcome, pack_versions
 from headrace.table.delta.layout import parse_data_epoch
 from headrace.table.reading.data_files import iterate_rows, open_file
-from headrace.table.replay.stored_inputs import delete_stored_inputs
+from headrace.table.replay.stored_inputs import stage_input_removal
 from headrace.table.schema.conflicts import (
     ColumnPath,
     ColumnRetypedError,
@@ -175,7 +175,7 @@ class TypeMajority:
         )
         change = self._build_change(conflict, stored_ids)
         schema = replace_type(table.log.get_metadata().schema_string, conflict)
-        delete_stored_inputs(table.store, input_ids)
+        stage_input_removal(table.store, table.chain, input_ids)
         table.chain.update_summary(
             is_progress_outdated=True,
             job_totals=totals,
