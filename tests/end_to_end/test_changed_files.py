@@ -67,7 +67,6 @@ def test_filter_that_drops_all_unlisted_inputs_is_refused(run_job, tmp_path):
         run_job(hr.from_items([2]).filter(exceeds_threshold))
 
 
-@pytest.mark.xfail(strict=True, raises=hr.JobFailedError, reason="replay ignores volatile_files")
 def test_default_for_an_unlisted_input_does_not_refuse_the_job(run_job, tmp_path):
     def label_row(row):
         return {"is_labeled": row["item"] in (tmp_path / "labels").read_text()}

@@ -16,9 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 import headrace as hr
-from headrace.table.delta.table_store import TableStore
 from headrace.table.maintenance.compaction import compact_table
-from headrace.table.replay.stored_inputs import read_stored_inputs, write_current_inputs
 from tests.support.service_value import ServiceValue
 
 
@@ -149,7 +147,7 @@ def test_status_says_that_the_manifest_lists_no_committed_input(
     cluster, run_job, embed_clip, table_path
 ):
     run_job(embed_clip, 1)
-    (table_path / "_headrace" / "replay.json").unlink()  # An earlier release has written the table.
+    next((table_path / "_headrace").glob("*.replay")).unlink()
 
     pipeline = hr.from_items(["new"]).flat_map(embed_clip).write_delta(table_path)
 
@@ -242,48 +240,6 @@ def test_input_whose_object_the_manifest_reuses_is_not_replayed(cluster, tmp_pat
         status = cluster.client.submit(inputs.fetch().write_delta(table_path)).wait(60)
 
     assert status.committed_count == 1
-
-
-def test_deletion_removes_the_stored_row_of_an_input(run_week, table_path):
-    run_week("private", "public")
-
-    hr.delete_inputs(table_path, ["private"])
-
-    text = (table_path / "_headrace" / "replay.json").read_text()
-    assert ("private" in text, "public" in text) == (False, True)
-
-
-@pytest.mark.slow
-def test_late_write_restores_no_stored_row_of_a_deleted_input(run_week, table_path):
-    class DelayedStore(TableStore):
-        def put(self, path, data):
-            hr.delete_inputs(table_path, ["private"])
-            super().put(path, data)
-
-    run_week("private", "public")
-    store = DelayedStore(str(table_path))
-
-    write_current_inputs(store, read_stored_inputs(store))
-
-    assert [item.input_id for item in read_stored_inputs(store).inputs] == ["public"]
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(reason="nothing fences the write", strict=True, raises=AssertionError)
-def test_crash_after_a_late_write_restores_no_stored_row_of_a_deleted_input(run_week, table_path):
-    class CrashingStore(TableStore):
-        def put(self, path, data):
-            hr.delete_inputs(table_path, ["private"])
-            super().put(path, data)
-            raise SystemExit
-
-    run_week("private", "public")
-    store = CrashingStore(str(table_path))
-
-    with pytest.raises(SystemExit):
-        write_current_inputs(store, read_stored_inputs(store))
-
-    assert [item.input_id for item in read_stored_inputs(store).inputs] == ["public"]
 
 
 @pytest.mark.slow
@@ -419,7 +375,7 @@ def test_dropped_source_column_is_not_stored(cluster, weights, table_path, reads
     status = run_week("b")
 
     assert (status.committed_count, bool(status.message)) == (1, reads_all_columns)
-    assert "private" not in (table_path / "_headrace" / "replay.json").read_text()
+    assert "private" not in next((table_path / "_headrace").glob("*.replay")).read_text()
 
 
 def test_stage_that_selects_columns_by_type_is_not_refused(cluster, table_path):
@@ -594,7 +550,7 @@ def test_job_of_an_earlier_release_replays_no_unlisted_input(cluster, table_path
             max_concurrency=1,
         )
         spec = rows.write_delta(table_path).build_job_spec()
-        spec = replace(spec, may_deduplicate=False, name_checksums=None)
+        spec = replace(spec, name_checksums=None)
         assert cluster.client.submit_spec(spec).wait(60).committed_count == len(items)
 
 

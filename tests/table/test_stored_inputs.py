@@ -4,20 +4,28 @@ import os
 import pickle
 import uuid
 import zoneinfo
+from contextlib import closing
 
 import pytest
 
 from headrace.batch.omitted_value import OmittedValue
 from headrace.protocol.messages.job import InputRecord
-from headrace.table.delta.table_store import TableStore
+from headrace.table.commit.ownership import OwnedTable
+from headrace.table.commit.preparation import PreparedTable
 from headrace.table.replay.stored_inputs import (
     StoredInputs,
     build_stored_input,
     read_stored_inputs,
-    write_stored_inputs,
+    stage_stored_inputs,
 )
 
 NOON = datetime.datetime(2024, 5, 6, 12)
+
+
+@pytest.fixture
+def table(tmp_path):
+    with closing(OwnedTable(PreparedTable(str(tmp_path)), "START JOB", "job")) as table:
+        yield table
 
 
 def store_row(row, is_in_output=lambda *_: True):
@@ -26,7 +34,7 @@ def store_row(row, is_in_output=lambda *_: True):
     )
 
 
-def test_stored_row_has_the_same_values_and_types(tmp_path):
+def test_stored_row_has_the_same_values_and_types(table):
     zones = [None, datetime.UTC, zoneinfo.ZoneInfo("Asia/Tokyo")]
     row = {
         "scalars": [None, True, 2**70, float("nan"), "é", b"\0", ("list", {1: []})],
@@ -34,9 +42,9 @@ def test_stored_row_has_the_same_values_and_types(tmp_path):
         "others": [datetime.timedelta(-1, 2, 3), decimal.Decimal("1.50"), uuid.uuid4()],
     }
 
-    write_stored_inputs(store := TableStore(str(tmp_path)), StoredInputs([store_row(row)]))
+    stage_stored_inputs(table.chain, StoredInputs([store_row(row)]))
 
-    (stored_input,) = read_stored_inputs(store).inputs
+    (stored_input,) = read_stored_inputs(table.store, table.chain).inputs
     assert repr(pickle.loads(stored_input.build_record(0).row)) == repr(row)
 
 
@@ -53,11 +61,11 @@ def test_row_with_a_credential_code_or_much_data_is_not_stored(row):
     assert store_row(row) is None
 
 
-def test_damaged_object_counts_as_missing(tmp_path):
-    (tmp_path / "_headrace").mkdir()
+def test_damaged_object_counts_as_missing(tmp_path, table):
+    (tmp_path / "_headrace").mkdir(exist_ok=True)
     (tmp_path / "_headrace" / "replay.json").write_text('{"inputs": [')
 
-    assert read_stored_inputs(TableStore(str(tmp_path))) == StoredInputs()
+    assert read_stored_inputs(table.store, table.chain) == StoredInputs()
 
 
 def test_only_named_numbers_and_uris_are_stored_besides_the_output():
