@@ -73,6 +73,12 @@ def test_listing_is_recursive_and_sorted_by_full_path(store):
     assert list_paths(store, "missing") == list_paths(store, "b") == []
 
 
+def test_names_omit_subdirectories(store):
+    for path in ("a/x", "a/y", "a/b/z", "ab"):
+        store.put(path, b"")
+    assert (sorted(store.list_names("a")), store.list_names("missing")) == (["x", "y"], [])
+
+
 def test_delete_ignores_missing_objects(store):
     store.put("deleted", b"")
     store.put("kept", b"")

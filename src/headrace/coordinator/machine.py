@@ -160,7 +160,7 @@ class Coordinator:
                     self._handle_request(connection_id, message)
             case events.ConnectionClosed(_, connection_id):
                 if not self._registry.remove_worker(connection_id, self._time_s):
-                    self._queue.remove_waiters(connection_id)
+                    self._queue.remove_waiters(connection_id, self._time_s)
             case events.Tick():
                 self._handle_tick()
             case events.StoreUnavailable(_, message):

@@ -2,7 +2,6 @@
 
 import fnmatch
 import functools
-import math
 import os
 import re
 import time
@@ -38,10 +37,6 @@ _BRACES = re.compile(r"\{(?:(\d+)\.\.(\d+)|([^{}]*,[^{}]*))\}")
 _WILDCARD = re.compile(r"[*?\[]")
 _HADOOP_MARKER_SUFFIX = "_$folder$"
 _UNDECODED_BYTE = re.compile(r"[\udc80-\udcff]")
-_REPEATED_READ_INTERVAL_S = 5.0
-
-# When `_retry_missing_url` gave up on each URL.
-_timeout_times_s: dict[str, float] = {}
 
 T = TypeVar("T")
 VersionLookup = Callable[[str], ObjectVersion]
@@ -116,16 +111,11 @@ def map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
 def _retry_missing_url(function: Callable[[str], T], url: str) -> T:
     """Return `function(url)`. A gateway without a backend answers 404, so that is retried."""
     start_s, backoff = time.monotonic(), Backoff()
-    # A job reads its manifest at submission and again at its start, and should wait only once.
-    has_waited = start_s < _timeout_times_s.pop(url, -math.inf) + _REPEATED_READ_INTERVAL_S
     while True:
         try:
             return function(url)
         except ObjectNotFoundError as error:
-            if has_waited:
-                raise
             if time.monotonic() >= start_s + UnexpectedResponseError.timeout_s:
-                _timeout_times_s[url] = time.monotonic()
                 raise
             time.sleep(backoff.record_failure(StoreUnavailableError(str(error))))
 

@@ -60,6 +60,9 @@ class Store(Protocol):
         characters, so `start_after` is exact only among names of a fixed width.
         """
 
+    def list_names(self, directory: str) -> list[str]:
+        """Return the names of the objects directly in `directory`, in any order."""
+
     def delete(self, paths: Iterable[str]) -> None:
         """Delete objects. Missing ones are ignored."""
 

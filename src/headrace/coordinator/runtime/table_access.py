@@ -44,7 +44,7 @@ _UNFENCED = "the table is unavailable, so commits of an earlier coordinator may 
 _RETRY_TIMEOUT_S, _FENCE_TIMEOUT_S = 3.0, 20.0
 _RETRY_INTERVAL_S = 2.0
 
-# By table URI. A lock is held until its ticket is reported, so that no higher one opens first.
+# By table URI. Tickets are reported in their order, so that no higher one opens first.
 _ticket_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
 

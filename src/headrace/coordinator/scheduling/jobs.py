@@ -42,6 +42,8 @@ MAX_TOTAL_PINNED_BYTES = 16 * MAX_PINNED_BYTES
 SAVE_TIMEOUT_S = 5.0
 # When a client first hears why its submission is unconfirmed, and how often it hears that again.
 NOTICE_DELAY_S, _NOTICE_INTERVAL_S = 3.0, 60.0
+# A job without a ticket fails unless its disconnected client submits it again within this time.
+_RETRY_TIMEOUT_S = 5.0
 
 _SAVING_RESULT = "waiting for --state, to save the job's result"
 _READING_TABLE = "reading the manifest and the state of the table"
@@ -200,11 +202,11 @@ class JobQueue:
             record = JobRecord(self._next_sequence_number, job_id, spec, admission=admission)
             job = self._add_record(record)
             job.history.record_event("job_submitted", f"submitted with priority {spec.priority}")
-            job.admission_deadline_s = time_s + request.timeout_s
             if admission:
                 job.is_recovered, job.recovery_end_s = True, time_s
                 self._save_definition(job, time_s)
             self.request_admission(job)
+        self.jobs[job_id].admission_deadline_s = time_s + request.timeout_s
         return self.jobs[job_id]
 
     def request_admission(self, job: Job) -> None:
@@ -254,7 +256,9 @@ class JobQueue:
         job.pending_save_count -= 1
         if error and job.spec and not job.is_accepted:
             if not job.pending_save_count:
-                self._refuse_job(job, error)
+                self._refuse_waiters(job, error)
+                del self.unfinished_jobs[job_id]
+                self._delete_job(job)
             return
         job.is_accepted |= error is None
         if job.interim_status and not job.pending_save_count:
@@ -270,8 +274,9 @@ class JobQueue:
             job.history.expire_incidents()
             if job.admission is None:
                 if time_s >= job.admission_deadline_s:
-                    cause = f"the timeout has passed ({job.get_status(time_s).message})"
-                    self._refuse_job(job, cause, is_outage=True)
+                    cause = f"its client has stopped waiting ({job.get_status(time_s).message})"
+                    self._refuse_waiters(job, cause, is_outage=True)
+                    self.end_job(job, "failed", cause, time_s)
             elif job.history.has_unsaved_changes and time_s >= job.next_history_save_s:
                 job.history.has_unsaved_changes = False
                 job.next_history_save_s = time_s + HISTORY_SAVE_INTERVAL_S
@@ -284,12 +289,11 @@ class JobQueue:
         job.waiters.append(waiter)
         self._answer_waiters(job, time_s)
 
-    def remove_waiters(self, connection_id: int) -> None:
-        """Also withdraw a submission without a ticket, whose client has given up."""
-        for job in list(self.jobs.values()):
+    def remove_waiters(self, connection_id: int, time_s: float) -> None:
+        for job in self.jobs.values():
             job.waiters = [item for item in job.waiters if item.connection_id != connection_id]
-            if job.spec and not (job.admission or any(item.is_submission for item in job.waiters)):
-                self._refuse_job(job, "its client has disconnected")
+            if not any(item.is_submission for item in job.waiters):
+                job.admission_deadline_s = min(job.admission_deadline_s, time_s + _RETRY_TIMEOUT_S)
 
     def _answer_waiters(self, job: Job, time_s: float) -> None:
         if not job.waiters or (job.pending_save_count and time_s < job.save_deadline_s):
@@ -311,12 +315,11 @@ class JobQueue:
                     notice = SubmissionNotice(f"submitting: {job.get_status(time_s).message}")
                     self._outbox.add_command(SendMessage(waiter.connection_id, notice))
 
-    def _refuse_job(self, job: Job, error: str, *, is_outage: bool = False) -> None:
+    def _refuse_waiters(self, job: Job, error: str, *, is_outage: bool = False) -> None:
         refusal = RequestRefused(f"job {job.job_id} was not accepted: {error}", is_outage)
         for waiter in job.waiters:
             self._outbox.add_command(SendMessage(waiter.connection_id, refusal))
-        del self.unfinished_jobs[job.job_id]
-        self._delete_job(job)
+        job.waiters = []
 
     def _delete_job(self, job: Job) -> None:
         del self.jobs[job.job_id]

@@ -86,6 +86,9 @@ class HttpStore:
     def list_objects(self, prefix: str = "", *, start_after: str | None = None) -> NoReturn:
         self._refuse_action("list")
 
+    def list_names(self, directory: str) -> NoReturn:
+        self._refuse_action("list")
+
     def put(self, path: str, data: bytes) -> NoReturn:
         self._refuse_action("write to")
 

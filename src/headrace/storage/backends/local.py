@@ -76,6 +76,11 @@ class LocalStore:
         with _translate_errors(self._root / prefix):
             yield from self._walk_directory(prefix and prefix + "/", start_after or "", ())
 
+    def list_names(self, directory: str) -> list[str]:
+        with _translate_errors(self._root / directory), suppress(FileNotFoundError):
+            return [entry.name for entry in os.scandir(self._root / directory) if entry.is_file()]
+        return []
+
     def delete(self, paths: Iterable[str]) -> None:
         for path in paths:
             with _translate_errors(self._root / path, is_write=True):

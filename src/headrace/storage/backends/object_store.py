@@ -97,6 +97,13 @@ class ObjectStore:
             if key > offset and key != directory and not key.endswith("/"):
                 yield ObjectInfo(key[root_length:], size_bytes, modified_s, etag)
 
+    def list_names(self, directory: str) -> list[str]:
+        key = self._build_writable_key(directory)
+        with self._bucket.translate_errors("list", key):
+            listing = self._bucket.retrying_client.list_with_delimiter(key)
+        paths = (metadata["path"].rpartition("/") for metadata in listing["objects"])
+        return [name for parent, _, name in paths if parent == key]
+
     def list_by_prefix(self, name_prefix: str) -> Iterator[ObjectInfo]:
         """Yield the objects whose path starts with `name_prefix`, which may end within a name."""
 

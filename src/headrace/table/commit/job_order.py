@@ -15,7 +15,7 @@ from headrace.table.commit.job_marker import Marker, read_marker
 from headrace.table.commit.job_owner import Writer, compute_owner, get_last_writer
 from headrace.table.commit.job_result import check_no_result, has_job_ended
 from headrace.table.commit.record_chain import RecordChain, load_chain
-from headrace.table.commit.records import get_record_epoch
+from headrace.table.commit.records import RECORD_ID_TRANSACTION, get_record_epoch
 from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.layout import PROGRESS_DIRECTORY
 from headrace.table.delta.table_store import TableStore, run_concurrently
@@ -126,10 +126,12 @@ def _check_ticket(store: TableStore, writer: Writer, job_id: str, number: int) -
 def _load_writer(store: TableStore, *, must_exist: bool = False) -> Writer:
     log, error_table = DeltaLog(store), ErrorTable(store)
     run_concurrently([log.refresh, error_table.log.refresh])
-    if log.state.version < 0 and not must_exist:
-        return get_last_writer(log)
-    log.get_metadata()  # It refuses another program's table.
-    return _recover_writer(store, log, load_chain(store, log, error_table.record_id))
+    chain = None
+    if log.state.version >= 0 or must_exist:
+        log.get_metadata()  # It refuses another program's table.
+        if log.state.transactions.get(RECORD_ID_TRANSACTION, 0) < max(error_table.record_id, 1):
+            chain = load_chain(store, log, error_table.record_id)
+    return _recover_writer(store, log, chain)
 
 
 def _recover_writer(store: TableStore, log: DeltaLog, chain: RecordChain | None) -> Writer:

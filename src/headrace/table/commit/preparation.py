@@ -52,8 +52,8 @@ class PreparedTable:
 
     def _check_no_remains(self) -> None:
         """Refuse to create a table whose orphan collection would delete an earlier one's files."""
-        paths = (info.path for info in self.store.list_objects(PROGRESS_DIRECTORY))
-        has_remains = self.error_table.record_id or any(path.endswith(".record") for path in paths)
+        names = self.store.list_names(PROGRESS_DIRECTORY)
+        has_remains = self.error_table.record_id or any(name.endswith(".record") for name in names)
         if has_remains and not self.log.refresh_if_behind():
             raise TableError(
                 f"{self.store.display_uri} holds the files of a table whose {LOG_DIRECTORY} was "

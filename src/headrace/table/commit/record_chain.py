@@ -24,7 +24,7 @@ from headrace.table.commit.records import (
 )
 from headrace.table.delta.actions import RemoveFile
 from headrace.table.delta.delta_log import DeltaLog, LogState, load_snapshot
-from headrace.table.delta.layout import PROGRESS_DIRECTORY
+from headrace.table.delta.layout import INDEX_DIRECTORY, PROGRESS_DIRECTORY
 from headrace.table.delta.table_store import TableStore, run_concurrently
 from headrace.units import MIB
 
@@ -175,7 +175,7 @@ class RecordChain:
             *(self._build_path(archive_id, "files") for archive_id in self._get_file_archive_ids()),
         }
         head_path = self._build_path(self.head_id, "record")
-        paths = {info.path for info in self._store.list_objects(PROGRESS_DIRECTORY)}
+        paths = _list_paths(self._store)
         unused_paths = {p for p in paths - referenced_paths if self._path_prefix < p < head_path}
         self._store.delete(sorted(unused_paths.union(self.list_unused_inputs(paths))))
 
@@ -306,14 +306,19 @@ def find_last_epoch(store: TableStore, log: DeltaLog) -> int:
     In a copy, `log` may lack that epoch.
     """
     pattern = re.compile(re.escape(log.get_metadata().id) + r"\.(?:\w{16}-)?([0-9a-f]{16})\.")
-    matches = (pattern.search(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
+    matches = map(pattern.search, [*_list_paths(store), *store.list_names(INDEX_DIRECTORY)])
     return get_record_epoch(max((int(match[1], 16) for match in matches if match), default=0))
+
+
+def _list_paths(store: TableStore) -> set[str]:
+    """Omit the subdirectories, which have objects for every job that the table has had."""
+    return {f"{PROGRESS_DIRECTORY}/{name}" for name in store.list_names(PROGRESS_DIRECTORY)}
 
 
 def _list_objects(store: TableStore, log: DeltaLog) -> list[tuple[int, str]]:
     """Return the id and the kind of each record and archive in the store."""
     pattern = re.compile(re.escape(_build_path_prefix(log)) + r"([0-9a-f]{16})\.(\w+)")
-    matches = (pattern.fullmatch(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
+    matches = map(pattern.fullmatch, _list_paths(store))
     return [(int(match[1], 16), match[2]) for match in matches if match]
 
 

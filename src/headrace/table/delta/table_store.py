@@ -150,6 +150,9 @@ class TableStore:
 
         return sorted(self._retry(list_once).values())
 
+    def list_names(self, directory: str) -> list[str]:
+        return self._retry(lambda: self.backend.list_names(directory))
+
     def delete(self, paths: list[str]) -> None:
         for start in range(0, len(paths), _PATHS_PER_DELETION):
             self._retry(partial(self.backend.delete, paths[start : start + _PATHS_PER_DELETION]))
