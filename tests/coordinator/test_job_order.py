@@ -89,7 +89,7 @@ def test_job_opens_its_table_only_with_a_saved_ticket(command_type):
 def test_submission_is_refused_after_an_outage_of_its_timeout(uri):
     cluster = CoordinatorHarness(10)
     cluster.submit_job("other", table_uri="/other")
-    cluster.paused_types |= {commands.AdmitJob, commands.DeleteJob}
+    cluster.paused_types.add(commands.AdmitJob)
     spec = build_job_spec(source=ManifestSource([uri]))
     cluster.send_message("client", SubmitJob(RUN_ID, spec, timeout_s=20))
     message = redact_text(f"the store is unavailable: cannot read {uri}: HTTP 503")
@@ -104,18 +104,24 @@ def test_submission_is_refused_after_an_outage_of_its_timeout(uri):
 
     [refusal] = cluster.take_messages("client", RequestRefused)
     assert refusal.is_store_unavailable and message in refusal.message
-    assert (list_states(cluster), list(cluster.records)) == (["running"], [0])
+    cluster.send_event(events.StoreUnavailable, message)
+    assert "unavailable" not in cluster.get_status("other").message
+    assert list_states(cluster) == ["running", "failed"]
 
 
-def test_submission_without_a_ticket_is_withdrawn_when_its_client_disconnects():
+@pytest.mark.parametrize("has_retry", [False, True])
+def test_submission_without_a_ticket_fails_once_its_client_is_gone(has_retry):
     cluster = CoordinatorHarness(10)
     cluster.submit_job("confirmed")
-    cluster.paused_types |= {commands.AdmitJob, commands.DeleteJob}
+    cluster.paused_types.add(commands.AdmitJob)
     cluster.submit_job()
 
     cluster.send_event(events.ConnectionClosed, cluster.connection_ids["client"])
+    if has_retry:
+        cluster.submit_job()
+    cluster.advance_time(10)
 
-    assert [job.job_id for job in cluster.machine.get_status().jobs] == ["confirmed"]
+    assert list_states(cluster) == ["running", "queued" if has_retry else "failed"]
 
 
 def test_submission_without_a_ticket_delays_no_job_of_its_table():

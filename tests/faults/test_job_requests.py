@@ -97,5 +97,7 @@ def test_submission_raises_after_an_outage_of_its_timeout(tmp_path, monkeypatch,
         with pytest.raises(StorageError, match=r"was not accepted.*503"):
             client.submit(pipeline)
 
-        assert client.get_cluster_status().jobs == []
+        [job] = client.get_cluster_status().jobs
+        with pytest.raises(hr.JobFailedError, match="503"):
+            client.get_job(job.job_id).wait(TIMEOUT_S)
     assert "submitting: " in capsys.readouterr().err
