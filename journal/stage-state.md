@@ -39,6 +39,18 @@ An earlier attempt with a process per instance took over 60 s, because each cont
    nothing waits before an ordered stage. Once a call of the child has raised, the child only confirms errors or keeps a filter's row. A new child computes any other result.
 5. No child starts if a second copy does not fit beside one executor of each other stage, or if its constructor has failed. The input then starts again. An idle child ends when memory is short.
 
+The finished code against 187154c, in seconds, with three alternating runs on two cores of a loaded machine. The rows and entries were right in all.
+
+| Job | 187154c | Now | Constructions of the filter: 187154c, now |
+|---|---|---|---|
+| The deduplicator with 1% of failed calls | 0.6 to 0.7 | 1.8 to 2.4 | 134 to 149, 8 to 11 |
+| The decoder raises | 1.0 to 1.1 | 1.0 to 1.4 | 14 to 23, 2 |
+| Fused with a model | 1.4 | 1.3 | 35 to 44, 2 |
+| With a decoder that starts in 2 s | 3.0 | 3.0 | 25 to 28, 2 |
+| That decoder, and a later `map_batches` raises | 3.3 to 3.5 | 5.2 to 9.3 | 51 to 82, 4 to 6 |
+
+The first job pays for starting children. In the last, each round of retries replaces an executor, because the stage that fails is in another one.
+
 ## Wrong guesses
 
 - **Any error of a used process confirms a failure.** A stage that asserts that it sees no key twice raises only because the process is used. An error now counts only if a

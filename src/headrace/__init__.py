@@ -3,6 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
+from headrace import random_state  # noqa: F401  It records the initial state of `random`.
 from headrace.errors import (
     AuthenticationError,
     ConfigurationError,
@@ -11,7 +12,6 @@ from headrace.errors import (
     JobFailedError,
     ManifestError,
 )
-from headrace.pipeline import global_seeds  # noqa: F401  It records the initial state of `random`.
 from headrace.pipeline.imported_objects import start_recording_imports
 
 start_recording_imports()

@@ -3,7 +3,7 @@
 import pickle
 import sys
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import nullcontext
 from typing import Any, NamedTuple
 
 from headrace.batch.class_state import ClassState
@@ -20,14 +20,13 @@ class StageInstance(NamedTuple):
 
 def construct_instance(stage: StageSpec) -> StageInstance:
     class_state = ClassState()
-    with class_state.record_classes(), ExitStack() as stack:
-        detectors = [stack.enter_context(DrawDetector(name)) for name in stage.seeded_modules]
+    with class_state.record_classes():
+        detector = DrawDetector(stage.seeded_modules)
         factory = pickle.loads(stage.factory)
-        for detector in detectors:
-            detector.begin_constructor()
-        if stage.torch_state and "torch" in sys.modules:
-            stack.enter_context(apply_torch_state(stage.torch_state))
-        return StageInstance(factory(), class_state.activate_classes)
+        is_seeded = stage.torch_state and "torch" in sys.modules
+        seeding = apply_torch_state(stage.torch_state) if is_seeded else nullcontext()
+        with seeding, detector.check_constructor():
+            return StageInstance(factory(), class_state.activate_classes)
 
 
 def may_remember_rows(stage: StageSpec, instance: StageInstance) -> bool:

@@ -1,68 +1,57 @@
 """The script's seeds and a stage's constructor. See journal/bug-global-seeds.md."""
 
-import importlib
 import pickle
 import random
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import partial
 from typing import Any
 
+import numpy.random
+
 from headrace.errors import ConfigurationError
+from headrace.random_state import is_reached_by_draws
+
+# Its type stubs lack the accessors of the global bit generator.
+_NUMPY_RANDOM: Any = numpy.random
 
 
 class DrawDetector:
     """Refuses a constructor that draws from a global generator which only the script has seeded.
 
     A draw may be a weight, which must be equal in all executors, or a name, which must differ.
-    Enter the context before the stage's modules are imported, because they may set a seed too.
+    Create it before the stage's modules are imported, because they may set a seed too.
     """
 
-    def __init__(self, module_name: str) -> None:
-        self._module: Any = importlib.import_module(module_name)
-        self._seed_generator = self._module.seed
-        self._has_seeded = False
-        # The state at the start of the constructor, or None outside it.
-        self._initial_state: bytes | None = None
+    def __init__(self, module_names: tuple[str, ...]) -> None:
+        self._module_names = module_names
+        self._random_state = random.getstate()
+        if "numpy.random" in module_names:  # This gives it a `seed_seq`, which `seed` discards.
+            bit_generator = type(_NUMPY_RANDOM.get_bit_generator())()
+            bit_generator.state = _NUMPY_RANDOM.get_bit_generator().state
+            _NUMPY_RANDOM.set_bit_generator(bit_generator)
 
-    def __enter__(self) -> "DrawDetector":
-        seed_instance = self._seed_instance = random.Random.seed
+    @contextmanager
+    def check_constructor(self) -> Iterator[None]:
+        states = {name: _read_state(name) for name in self._module_names}
+        yield
+        for name, state in states.items():
+            if _read_state(name) != state and not self._has_new_seed(name):
+                raise ConfigurationError(
+                    f"its constructor draws from {name}, which the script has seeded, but that "
+                    f"seed does not reach executors. Call {name}.seed(SEED) at the start of the "
+                    f"constructor for equal values in all executors, or {name}.seed() for "
+                    "distinct ones"
+                )
 
-        def record_method(generator: Any, *args: Any, **kwargs: Any) -> None:
-            is_global = generator is self._module.random.__self__
-            (self._record_seed if is_global else partial(seed_instance, generator))(*args, **kwargs)
+    def _has_new_seed(self, module_name: str) -> bool:
+        if module_name == "random":
+            return not is_reached_by_draws(self._random_state, random.getstate())
+        return _NUMPY_RANDOM.get_bit_generator().seed_seq is None
 
-        self._module.seed = self._record_seed
-        # A pickle refers to the `seed` of `from random import seed` by its class.
-        random.Random.seed = record_method  # type: ignore[assignment, method-assign]
-        return self
 
-    def __exit__(self, error_type: object, *_: object) -> None:
-        self._module.seed = self._seed_generator
-        random.Random.seed = self._seed_instance  # type: ignore[method-assign]
-        if error_type is None:
-            self._check_state()
-
-    def begin_constructor(self) -> None:
-        self._initial_state = self._read_state()
-
-    def _record_seed(self, *args: Any, **kwargs: Any) -> None:
-        self._check_state()
-        self._has_seeded = True
-        self._seed_generator(*args, **kwargs)
-
-    def _read_state(self) -> bytes:
-        return pickle.dumps(self._module.random.__self__.__getstate__())
-
-    def _check_state(self) -> None:
-        if not self._has_seeded and self._initial_state not in (None, self._read_state()):
-            name = self._module.__name__
-            raise ConfigurationError(
-                f"its constructor draws from {name}, which the script has seeded, but that seed "
-                f"does not reach executors. Call {name}.seed(SEED) at the start of the "
-                f"constructor for equal values in all executors, or {name}.seed() for distinct ones"
-            )
+def _read_state(module_name: str) -> bytes:
+    return pickle.dumps(sys.modules[module_name].random.__self__.__getstate__())
 
 
 @contextmanager

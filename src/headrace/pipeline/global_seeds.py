@@ -4,11 +4,8 @@ import random
 import sys
 from typing import Any
 
-_WORD_COUNT = 624
-# A generator that has given more blocks of `_WORD_COUNT` words since then counts as seeded.
-_MAX_BLOCK_COUNT = 4096
-# The package imports this module, so this precedes the draws of most scripts.
-_initial_state = random.getstate()
+from headrace.pipeline.process_values import reduce_generator
+from headrace.random_state import INITIAL_STATE, is_reached_by_draws
 
 
 def read_torch_state() -> bytes:
@@ -29,15 +26,10 @@ def list_seeded_modules() -> tuple[str, ...]:
 
 def _is_random_unseeded() -> bool:
     """Return whether the state is from the operating system, or follows from one that is."""
-    from headrace.pipeline.process_values import describe_seed
-
-    words, generator = random.getstate()[1][:-1], random.Random()
-    for state in (random.getstate(), _initial_state):
-        generator.setstate(state)
-        # Only a state without any draw shows whether it comes from a seed.
-        if state[1][-1] == _WORD_COUNT and not describe_seed(generator):
-            for _ in range(_MAX_BLOCK_COUNT):
-                if generator.getstate()[1][:-1] == words:
-                    return True
-                generator.getrandbits(32 * _WORD_COUNT)
+    generator = random.Random()
+    for start_state in (state := random.getstate(), INITIAL_STATE):
+        generator.setstate(start_state)
+        # Only a generator without a seed and without any draw has a reduction.
+        if reduce_generator(generator) and is_reached_by_draws(start_state, state):
+            return True
     return False
