@@ -72,7 +72,7 @@ def test_preview_does_not_change_the_weights_of_a_job(run_executors):
         ("self.w = random.gauss()", "", "random"),
         ("self.w = random.gauss()", "random.shuffle(list(range(1000)))", "random"),
         ("np.random.randn(9)", "np.random.random()", "numpy.random"),
-        ("self.w = random.random(); random.seed(0)", "", "random"),
+        ("self.w = [random.gauss() for _ in range(2_000_000)]", "", "random"),
     ],
 )
 def test_constructor_that_draws_without_the_seed_of_the_script_is_refused(
@@ -93,6 +93,18 @@ def test_constructor_that_sets_a_seed_may_draw(run_executors, seed, is_equal):
     first, second = run_executors(constructor, setup="from random import seed")
 
     assert (first["name"] == second["name"], first["w"] == second["w"]) == (is_equal, is_equal)
+
+
+def test_constructor_may_set_the_seeds_with_a_helper_of_a_module(run_executors, tmp_path):
+    (tmp_path / "seeds.py").write_text(
+        "from numpy.random import seed\nfrom random import seed as seed_random\n"
+        "def set_seeds(): seed(1), seed_random(1)"
+    )
+    constructor = "set_seeds(); self.w = np.random.random() + random.random()"
+
+    first, second = run_executors(constructor, setup="from seeds import set_seeds; set_seeds()")
+
+    assert first["w"] == second["w"]
 
 
 def test_constructor_may_draw_after_its_module_has_set_a_seed(run_executors, tmp_path):
