@@ -1,6 +1,8 @@
 """`vacuum` erases the stored objects of deleted inputs, and never one that a row names."""
 
+import os
 import shutil
+import time
 from pathlib import Path
 
 import polars
@@ -73,6 +75,24 @@ def test_input_that_is_processed_again_keeps_its_objects(run_job, tmp_path):
     vacuum_table(tmp_path / "table", retention_hours=0)
 
     assert list_objects(tmp_path / "files") == read_uris(tmp_path / "table")
+
+
+@pytest.mark.parametrize("is_processed_again", [False, True])
+def test_only_the_removal_of_an_outcome_restarts_the_retention(
+    run_job, tmp_path, is_processed_again
+):
+    table = tmp_path / "table"
+    run_job("ab")
+    hr.delete_inputs(table, ["a"])
+    for path in table.glob("_headrace/files/deletions/*"):
+        os.utime(path, (time.time() - 8 * 86_400,) * 2)
+    if is_processed_again:
+        run_job("ab")
+    hr.delete_inputs(table, ["a"])
+
+    vacuum_table(table)
+
+    assert len(list_objects(tmp_path / "files")) == (4 if is_processed_again else 2)
 
 
 def test_job_during_a_paused_vacuum_names_no_object_that_it_deletes(run_job, tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError
 from headrace.protocol.messages.outcome import pack_input_ids
-from headrace.table.commit.deleted_files import record_deleted_files
+from headrace.table.commit.deleted_files import DeletedIds, record_deleted_files
 from headrace.table.commit.job_result import write_end
 from headrace.table.commit.ownership import Draft, OwnedTable
 from headrace.table.commit.preparation import PreparedTable
@@ -86,10 +86,10 @@ def commit_deletion(
     which can have rows of `input_ids`.
     """
     stage_input_removal(table.store, table.chain, input_ids)
-    record_deleted_files(table.store, input_ids)
     states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
     output_ids = set(compress(input_ids, states.has_output))
     found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))
+    record_deleted_files(table.store, DeletedIds(set(input_ids), found_ids))
     if not (found_ids or table.chain.has_staged_state):
         if is_final:
             table.commit_draft("DELETE", lambda: Draft(Change(job_id=job_id, is_final=True)))

@@ -5,8 +5,7 @@ import os
 from functools import partial
 from itertools import compress
 
-from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.commit.deleted_files import DELETION_DIRECTORY, read_deleted_ids
+from headrace.table.commit.deleted_files import DELETION_DIRECTORY, read_erasable_ids
 from headrace.table.commit.job_owner import get_last_epoch
 from headrace.table.commit.records import RECORD_ID_TRANSACTION, Outcome
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
@@ -43,14 +42,7 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
             table.display_uri,
         )
         return []
-    lists = table.list_objects(DELETION_DIRECTORY)
-    try:
-        later_paths = sorted({info.path for info in lists}.difference(expired_paths))
-        input_ids = list(
-            read_deleted_ids(table, expired_paths) - read_deleted_ids(table, later_paths)
-        )
-    except ObjectNotFoundError:  # Another vacuum has finished with a list.
-        return erase_stored_objects(table, cutoff_s, dry_run=dry_run)
+    input_ids = list(read_erasable_ids(table, set(expired_paths)))
     states = search_index(
         table, snapshot.chain, lambda index: index.find_ids(input_ids), None, set(input_ids)
     )
