@@ -20,7 +20,7 @@ from headrace.protocol.messages.observation import (
     get_file_limit,
     is_volatile,
 )
-from headrace.table.commit.pipelines import build_file_refusal
+from headrace.table.commit.pipelines import build_file_refusal, describe_volatile_remedy
 
 # A worker that has not answered after this long abstains, since its constructor may hang.
 VOTE_TIMEOUT_S = 120.0
@@ -275,13 +275,13 @@ class Agreement:
         return (
             f"the file {path}, which stage {stage_name!r} reads, differs on this worker from the "
             "one that the job uses, or has changed during the job. Give all workers the same file "
-            f"and restart this one, or pass write_delta(volatile_files={[path]}) if it may differ"
+            f"and restart this one. If it may differ, {describe_volatile_remedy(path)}"
         )
 
     def _describe_groups(self, ballot: _Ballot) -> str:
         first, second = (group.observation for group in (*ballot.groups, *ballot.groups)[:2])
         path = find_changed_file(first.files, second.files) or ballot.proposal.name
-        subject, remedy = f"the file {path}", f"file, or pass write_delta(volatile_files={[path]})"
+        subject, remedy = f"the file {path}", f"file, or {describe_volatile_remedy(path)}"
         if first.kind == "library":
             subject, remedy = f"the version of {first.name}", "version"
         texts = []

@@ -228,7 +228,7 @@ class WorkerRegistry:
         """Return the available workers. One that is moving counts as free."""
         offers = []
         for worker in self.workers.values():
-            if worker.is_available:
+            if worker.is_available and not worker.fault:
                 worker_id, job_id, leased_count = worker.spec.worker_id, None, 0
                 if (open_job := worker.open_job) and not worker.is_moving:
                     job_id, leased_count = open_job.job.job_id, worker.leased_count
@@ -249,6 +249,7 @@ class WorkerRegistry:
             if (worker.open_job is not open_job or worker.is_moving)
             and worker.spec.worker_id not in open_job.job.exclusions
             and worker.spec.can_run(stage)
+            and not worker.fault
         )
         return max(budgets, default=0)
 

@@ -16,7 +16,7 @@ from headrace.executor.batch_runner import BatchRunner
 from headrace.executor.context import ExecutorContext, sanitize_text
 from headrace.executor.fetch_runner import FetchRunner
 from headrace.executor.logs import capture_output
-from headrace.executor.observation import ImportObserver, exempt_imports_from_gate, report_opens
+from headrace.executor.observation import ImportObserver, exempt_imports, report_opens
 from headrace.executor.row_runner import RowRunner
 from headrace.executor.share_watchdog import start_share_watchdog
 from headrace.executor.tracebacks import format_traceback
@@ -48,7 +48,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         context.network.install_audit_hook()
     if context.config.reports_imports:
         context.imports = ImportObserver(context.config.module_directory)
-        exempt_imports_from_gate()
+        exempt_imports()
     if context.config.reports_opens:
         report_opens(context.status, context.channel.send)
     try:

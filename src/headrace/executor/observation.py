@@ -2,16 +2,15 @@
 
 import os
 import sys
+import tokenize
 from collections.abc import Callable
 from importlib.machinery import SourceFileLoader
 from types import ModuleType
-from typing import Any
+from typing import Any, BinaryIO, Literal
 
 from headrace.memory.gate import UNOBSERVED_FLAGS
 from headrace.protocol.messages.executor import FileOpened, ModulesImported
 from headrace.protocol.status_cell import StatusCell
-
-_MODULE_SUFFIXES = (".py", ".pyc")
 
 
 class ImportObserver:
@@ -40,11 +39,9 @@ class ImportObserver:
         if is_standard or _get_variable(modules.get(parent_name), "__file__"):
             return False
         path = _get_variable(modules[name], "__file__")
-        loader_class = type(_get_variable(modules[name], "__loader__"))
-        # The job has sent its own modules, or has pinned their text with a loader.
-        return isinstance(path, str) and not (
-            path.startswith(self._module_directory)
-            or loader_class.__module__.startswith("headrace.")
+        is_sent = isinstance(path, str) and path.startswith(self._module_directory)
+        return bool(path) and not (
+            is_sent or _is_pinned(_get_variable(modules[name], "__loader__"))
         )
 
 
@@ -54,17 +51,41 @@ def _get_variable(module: object, name: str) -> Any:
     return object.__getattribute__(module, "__dict__").get(name) if is_module else None
 
 
-def exempt_imports_from_gate() -> None:
-    """Open modules with flags that the gate passes. They are most of the opens of a load."""
-    get_data = SourceFileLoader.get_data
+def exempt_imports() -> None:
+    """Open the modules on the current `sys.path` with flags that nobody observes.
+
+    They are the job's own code or libraries, and most of the opens of a model's load. Code that a
+    stage loads from any other place is a file like its weights.
+    """
+    get_data, search_path = SourceFileLoader.get_data, frozenset(sys.path)
 
     def read_module(loader: SourceFileLoader, path: str) -> bytes:
-        if not os.fspath(path).endswith(_MODULE_SUFFIXES):
+        is_module = os.fspath(path).endswith((".py", ".pyc"))
+        if not (is_module and (_is_pinned(loader) or _is_imported(loader, search_path))):
             return get_data(loader, path)
-        with open(os.open(path, os.O_RDONLY | UNOBSERVED_FLAGS), "rb", buffering=0) as file:
+        with _open_unobserved(path, "rb") as file:
             return file.read()
 
     SourceFileLoader.get_data = read_module  # type: ignore[method-assign,assignment]
+    # Tracebacks and `inspect` read source files through it.
+    tokenize._builtin_open = _open_unobserved  # type: ignore[attr-defined]
+
+
+def _is_pinned(loader: object) -> bool:
+    """Return whether `loader` imports a local module in place, with the text of the job."""
+    return type(loader).__module__.startswith("headrace.")
+
+
+def _is_imported(loader: SourceFileLoader, search_path: frozenset[str]) -> bool:
+    """Return whether an import by name is using `loader`, in a directory of `search_path`."""
+    spec = _get_variable(sys.modules.get(loader.name), "__spec__")
+    depth = loader.name.count(".") + 1 + loader.path.endswith("/__init__.py")
+    is_found = loader.path.rsplit("/", depth)[0] in search_path
+    return is_found and getattr(spec, "_initializing", False) is True
+
+
+def _open_unobserved(path: str, mode: Literal["rb"]) -> BinaryIO:
+    return open(os.open(path, os.O_RDONLY | UNOBSERVED_FLAGS), mode)
 
 
 def report_opens(status: StatusCell, send_message: Callable[[FileOpened], None]) -> None:
@@ -80,7 +101,7 @@ def report_opens(status: StatusCell, send_message: Callable[[FileOpened], None])
             return
         if isinstance(path, int) or os.getpid() != pid:
             return
-        if not os.fsdecode(path).endswith(_MODULE_SUFFIXES):
+        if flags & UNOBSERVED_FLAGS != UNOBSERVED_FLAGS:
             current = status.read_status()
             directory = b"" if os.path.isabs(path) else os.getcwdb()
             send_message(

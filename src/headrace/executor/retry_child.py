@@ -11,6 +11,7 @@ from headrace.batch.class_state import load_values
 from headrace.batch.pickler import pickle_value
 from headrace.errors import ManifestError, MediaError, StageContractError, StorageError
 from headrace.executor.classification import identify_error, involves_os_error, is_input_fault
+from headrace.executor.observation import exempt_imports
 from headrace.executor.stages import StageChain
 from headrace.executor.tracebacks import RemoteError, format_message, format_traceback
 from headrace.memory.alarms import install_alarm_hook
@@ -63,6 +64,7 @@ def serve_parent() -> None:
     signal.signal(signal.SIGTERM, lambda *_: None)  # Only the supervisor acts on it.
     install_alarm_hook()
     directory, sys.path[:], stage = load_values(connection.recv_bytes())
+    exempt_imports()
     os.chdir(directory)
     chain = StageChain([stage])
     failure: CallFailure | None = None

@@ -28,6 +28,7 @@ class Syscall(enum.Enum):
     BRK = (12, 214)
     CLONE = (56, 220)
     CLONE3 = (435, 435)
+    EXECVE = (59, 221)
     FORK = (57, None)
     MEMFD_CREATE = (319, 279)
     MMAP = (9, 222)
@@ -141,7 +142,8 @@ def build_filter(architecture: Architecture, *, observes_files: bool = False) ->
         Syscall.SIGACTION: notify_if_action_is_set,
     }
     if observes_files:
-        rules |= {call: [_NOTIFY] for call in (Syscall.RENAME, Syscall.RENAMEAT, Syscall.RENAMEAT2)}
+        path_calls = (Syscall.EXECVE, Syscall.RENAME, Syscall.RENAMEAT, Syscall.RENAMEAT2)
+        rules |= {syscall: [_NOTIFY] for syscall in path_calls}
         rules[Syscall.OPENAT2] = [_UNSUPPORTED]  # A filter cannot read its flags either.
     program = [
         (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),

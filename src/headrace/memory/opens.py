@@ -1,4 +1,4 @@
-"""The file that a suspended system call is about to open or to rename."""
+"""The file that a suspended system call is about to open, execute or rename."""
 
 import ctypes
 import os
@@ -10,6 +10,7 @@ _AT_FDCWD = -100
 _MAX_PATH_BYTES = 4096
 # The indexes of the arguments with the directory, the path and the flags.
 _ARGUMENT_INDEXES = {
+    Syscall.EXECVE: (None, 0, None),
     Syscall.OPEN: (None, 0, 1),
     Syscall.OPENAT: (0, 1, 2),
     Syscall.RENAME: (None, 1, None),
@@ -25,6 +26,7 @@ class OpenCall(NamedTuple):
     name: bytes
     # A rename counts as the creation of its target.
     flags: int
+    is_program: bool = False
 
     @property
     def path(self) -> bytes:
@@ -46,9 +48,11 @@ def read_open_call(notification: Notification) -> OpenCall:
         name = os.pread(memory_fd, _MAX_PATH_BYTES, arguments[name_index]).partition(b"\0")[0]
     finally:
         os.close(memory_fd)
-    flags = os.O_WRONLY | os.O_CREAT if flags_index is None else arguments[flags_index]
+    is_program = notification.syscall is Syscall.EXECVE
+    implied_flags = os.O_RDONLY if is_program else os.O_WRONLY | os.O_CREAT
+    flags = implied_flags if flags_index is None else arguments[flags_index]
     if name.startswith(b"/"):
-        return OpenCall(b"", name, flags)
+        return OpenCall(b"", name, flags, is_program)
     fd = _AT_FDCWD if directory_index is None else ctypes.c_int(arguments[directory_index]).value
     link = "cwd" if fd == _AT_FDCWD else f"fd/{fd}"
-    return OpenCall(os.readlink(f"/proc/{thread_id}/{link}".encode()), name, flags)
+    return OpenCall(os.readlink(f"/proc/{thread_id}/{link}".encode()), name, flags, is_program)

@@ -1,5 +1,7 @@
 """The identity of the pipeline that writes a table, and the effect of a change to it."""
 
+import glob
+import os
 import re
 from typing import Self
 
@@ -9,7 +11,7 @@ from msgspec.structs import replace
 from headrace.errors import TableError
 from headrace.protocol.fingerprint_parts import ORDER_PREFIX, get_variable_name, list_changed_parts
 from headrace.protocol.messages.job import JobSpec, OnChange
-from headrace.protocol.messages.observation import Observation
+from headrace.protocol.messages.observation import Observation, ObservationKey
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
 _VERSION_PREFIX = "version was "
@@ -87,10 +89,20 @@ def _describe_differences(differences: list[str]) -> str:
     return f"the table holds the output of another pipeline: {text}"
 
 
+def describe_volatile_remedy(path: str) -> str:
+    pattern = (
+        glob.escape(path) if path.startswith("/") else f"/**/{glob.escape(os.path.basename(path))}"
+    )
+    return (
+        f"pass write_delta(volatile_files={[pattern]}), or its directory, or a glob such as "
+        "'/**/labels-*.csv', which also covers other dates and checkouts"
+    )
+
+
 def build_file_refusal(difference: str, path: str) -> TableError:
     return TableError(
         f"the table holds the output of another pipeline: {difference}. If the file is data that "
-        f"changes between jobs, pass write_delta(volatile_files={[path]}). Otherwise pass "
+        f"changes between jobs, {describe_volatile_remedy(path)}. Otherwise pass "
         'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
         "change does not affect it, or use another table URI."
     )
@@ -172,14 +184,16 @@ def _move_files(old: PipelineFingerprint, stages: list[str]) -> list[Observation
     """Return the files of `old` with the indexes of `stages`, which may have other names."""
     removed_names = [name for name in old.stages if name not in stages]
     added_names = [name for name in stages if name not in old.stages]
-    files = {}
+    files: dict[ObservationKey, Observation] = {}
     for item in old.files:
         if (name := old.stages[item.stage_index]) in stages:
             names = [name]
         elif len(removed_names) == len(added_names):
             names = [added_names[removed_names.index(name)]]
-        else:  # Any new stage may be its successor, so none may read other files than it did.
-            names = added_names if item.kind != "construction" or item.files else []
+        else:  # Any new stage may be its successor, so each may read its files, but no others.
+            names = added_names
+            item = replace(item, files=tuple(replace(f, role="optional") for f in item.files))
         for moved in (replace(item, stage_index=stages.index(name)) for name in names):
-            files[moved.key] = moved
+            earlier_files = files[moved.key].files if moved.key in files else ()
+            files[moved.key] = replace(moved, files=earlier_files + moved.files)
     return [files[key] for key in sorted(files)]

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import zlib
 from collections.abc import Awaitable
 from functools import partial
@@ -23,6 +24,9 @@ from headrace.worker.observation.file_reader import Stamp, read_stamp
 from headrace.worker.observation.run_observer import RunObserver, describe_file, describe_libraries
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
+_BYTECODE_PATTERN = re.compile(rb"__pycache__/([^/.]+)\.[^/]+\.pyc$")
+# Libraries generate such files for a compiler, with content that depends on the machine.
+_CODE_SUFFIXES = (".c", ".cpp", ".cu", ".h", ".hpp", ".i", ".o", ".py", ".s")
 
 
 class RunningInput(NamedTuple):
@@ -98,7 +102,11 @@ class ExecutorObserver:
         is_read = not call.flags & _WRITE_FLAGS
         if not is_read and (self.is_constructed or call.flags & os.O_APPEND):
             return None
+        if is_read:  # Python reads a module's bytecode in place of its source, if it has any.
+            call = call._replace(name=_BYTECODE_PATTERN.sub(rb"\1.py", call.name))
         path = os.fsdecode(call.path)
+        if call.is_program and os.path.dirname(path) in os.get_exec_path():
+            return None  # It is installed, like a library.
         if self._exemptions[offset].is_exempt(normal_path := os.path.normpath(path)):
             return None
         name = os.path.normpath(os.fsdecode(call.name))
@@ -171,7 +179,8 @@ class ExecutorObserver:
     async def _select_role(self, loaded: _LoadedFile, uses_network: bool) -> FileRole | None:
         """Return None if another process has changed the file since the constructor opened it."""
         if self._run.is_written_in_run(loaded.stamp):
-            return "download" if uses_network and not loaded.is_writable else "optional"
+            is_generated = loaded.is_writable or loaded.path.endswith(_CODE_SUFFIXES)
+            return "download" if uses_network and not is_generated else "optional"
         if await self._read_stamp(loaded.path) == loaded.stamp:
             return "required"
         return "optional" if loaded.is_writable else None

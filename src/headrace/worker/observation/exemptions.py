@@ -35,8 +35,10 @@ _PATH_VARIABLES = (
 )
 _HUGGING_FACE_NAMES = ("stored_tokens", "token", "xet")
 _EXEMPT_PATTERN = re.compile(
-    # Modules, shared libraries and the metadata of distributions.
-    r"\.(py|pyc|so(\.\d+)*)$|/__pycache__/|\.(dist|egg)-info/"
+    # Shared libraries, bytecode and the metadata of distributions.
+    r"\.so(\.\d+)*$|/__pycache__/|\.(dist|egg)-info/"
+    # The modules of any Python installation, which a subprocess may use.
+    r"|/(site-packages|dist-packages|lib/python3\.\d+)/"
     # Hidden files, in which tools keep the state of one machine or checkout.
     r"|/\.[^/]*$|/\.git/"
     # The lock and rollback files of SQLite.

@@ -70,14 +70,13 @@ def find_library(module_name: str) -> Library | None:
 
 
 def list_package_paths() -> list[str]:
-    """Return the directories that hold only installed packages."""
-    paths = []
-    for directory in _list_directories():
-        if directory.path.name in ("site-packages", "dist-packages"):
-            paths.append(str(directory.path))
-        else:  # `pip install --target` may share a directory with the user's files.
-            paths += [str(directory.path / entry) for entry in directory.owners]
-    return paths
+    """Return the packages of `pip install --target`, which may be beside the user's files."""
+    return [
+        str(directory.path / entry)
+        for directory in _list_directories()
+        if directory.path.name not in ("site-packages", "dist-packages")
+        for entry in directory.owners
+    ]
 
 
 def _find_module(path: Path) -> Path | None:
