@@ -37,7 +37,7 @@ class Node:
         self.directory = directory
         self.command = []
         self.environment = environment | {"TMPDIR": str(directory)}
-        self._extend_python_path(_SUPPORT_DIRECTORY.parents[1])
+        self.extend_python_path(_SUPPORT_DIRECTORY.parents[1])
         # None while the node is expected to be down.
         self.process = None
         # A bound socket that does not listen reserves the port across restarts.
@@ -117,21 +117,21 @@ class Node:
         if not path.exists():
             path.touch()
             self.environment["CLOCK_OFFSETS_PATH"] = str(path)
-            self._extend_python_path(_SUPPORT_DIRECTORY / "skewed_clock")
+            self.extend_python_path(_SUPPORT_DIRECTORY / "skewed_clock")
         with path.open("r+b") as file:
             file.write(struct.pack("dd", wall_s, monotonic_s))
 
     def set_hold_path(self, path):
         """Let no rewrite finish while `path` exists. The call must precede `start_process`."""
         self.environment["HOLD_PATH"] = str(path)
-        self._extend_python_path(_SUPPORT_DIRECTORY / "held_rewrites")
+        self.extend_python_path(_SUPPORT_DIRECTORY / "held_rewrites")
 
     def close(self):
         if self.process is not None:
             self.kill_processes()
         self._reservation.close()
 
-    def _extend_python_path(self, directory):
+    def extend_python_path(self, directory):
         paths = [self.environment.get("PYTHONPATH"), str(directory)]
         self.environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
 

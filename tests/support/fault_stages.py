@@ -5,10 +5,12 @@ A stage raises for every input while the file <stage>_expired exists. The model 
 file embed_blocked exists, and then creates embed_waiting.
 """
 
+import importlib
 import json
 import os
 import re
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -48,6 +50,8 @@ class Embedder:
 
     def __init__(self):
         Path("weights").read_bytes()
+        with suppress(ImportError):
+            importlib.import_module("model_library")
 
     def __call__(self, batch):
         _check_credential("embed")
