@@ -4,8 +4,8 @@ import hashlib
 import re
 from dataclasses import dataclass
 
-from headrace.batch.columns import Row
 from headrace.errors import ConfigurationError, ManifestError, StorageError
+from headrace.pipeline.functions import Row
 
 # Without a prefix, the length shows the algorithm.
 _CHECKSUM_PATTERN = re.compile(
