@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import socket
+import subprocess
 import sys
 import threading
 import time
@@ -235,6 +236,16 @@ def test_row_that_is_recorded_and_then_invalid_gets_an_entry(run_job, tmp_path, 
     )
     assert "in check_row" in entries["traceback"][0]
     assert "headrace/executor" not in entries["traceback"][0]
+
+
+def test_entry_of_a_repeated_call_has_the_stderr_of_its_subprocess(cluster, tmp_path):
+    def check_row(row):
+        return subprocess.run(["sh", "-c", "echo $((6 * 7)) errors >&2; exit 1"], check=True)
+
+    pipeline = build_rows(tmp_path).filter(check_row).write_delta(tmp_path / "t", max_error_rate=1)
+    cluster.client.submit(pipeline).wait(120, on_log=lambda _: None)
+
+    assert "42 errors" in read_columns(tmp_path / "t" / "_errors")["traceback"][0]
 
 
 def test_model_with_a_cache_and_a_native_client_is_loaded_twice(run_job, tmp_path):

@@ -13,6 +13,7 @@ from headrace.errors import ManifestError, MediaError, StageContractError, Stora
 from headrace.executor.classification import identify_error, involves_os_error, is_input_fault
 from headrace.executor.observation import exempt_imports
 from headrace.executor.stages import StageChain
+from headrace.executor.subprocesses import capture_subprocess_stderr
 from headrace.executor.tracebacks import RemoteError, format_message, format_traceback
 from headrace.memory.alarms import install_alarm_hook
 from headrace.storage.failures import StoreAccessError
@@ -42,13 +43,13 @@ class CallFailure(NamedTuple):
         return error
 
 
-def _describe_failure(error: BaseException) -> CallFailure:
+def _describe_failure(error: BaseException, call_id: str) -> CallFailure:
     default_class = OSError if involves_os_error(error) else Exception
     return CallFailure(
         type(error).__name__,
         next((cls for cls in _ERROR_CLASSES if isinstance(error, cls)), default_class),
         format_message(error),
-        format_traceback(error),
+        format_traceback(error, call_id),
         identify_error(error),
         is_input_fault(error),
     )
@@ -66,14 +67,17 @@ def serve_parent() -> None:
     directory, sys.path[:], stage = load_values(connection.recv_bytes())
     exempt_imports()
     os.chdir(directory)
+    call_index = -1
+    capture_subprocess_stderr(lambda: str(call_index))
     chain = StageChain([stage])
     failure: CallFailure | None = None
     while True:
         connection.send_bytes(pickle_value(failure))
         data, failure = connection.recv_bytes(), None
+        call_index += 1
         try:
             for row in chain.transform_rows(map(load_values, [data])):
                 connection.send_bytes(pickle_value(row))
                 del row
         except BaseException as error:
-            failure = _describe_failure(error)
+            failure = _describe_failure(error, str(call_index))
