@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
-from headrace.protocol.messages.control import AttemptOptions, AttemptRole, Peer
+from headrace.protocol.messages.control import REPLAY_ROLES, AttemptOptions, AttemptRole, Peer
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import InputRecord
 from headrace.protocol.messages.peer import AttemptResult
@@ -301,6 +301,8 @@ class Dataflow:
                 self.outboxes[destination].extend([segment])
             elif attempt.role != "ordinary" and not segment.path:
                 self.queues[stage_index].prepend([segment])
+            elif attempt.role in REPLAY_ROLES:  # A worker or a commit waits for its first rows.
+                self.queues[stage_index].insert_after(segment, self._is_expedited)
             else:
                 movable.append(segment)
         self.queues[stage_index].extend(movable)
@@ -430,6 +432,9 @@ class Dataflow:
             (parked if is_paused else others).append(segment)
         self._parked[stage_index].extend(parked)
         return others
+
+    def _is_expedited(self, segment: Segment) -> bool:
+        return segment.attempt_id in self.expedited_ids
 
     def _extend_prefix(self, prefix: OutputPrefix, segment: Segment) -> list[Segment]:
         """Return the segments that the writer may get now that `segment` is finished."""

@@ -2,7 +2,8 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -136,6 +137,11 @@ class SegmentQueue:
     def prepend(self, segments: list[Segment]) -> None:
         self._segments.extendleft(reversed(segments))
         self._count(segments, 1)
+
+    def insert_after(self, segment: Segment, precedes: Callable[[Segment], bool]) -> None:
+        """Insert `segment` after the leading segments for which `precedes` is true."""
+        self._segments.insert(sum(1 for _ in takewhile(precedes, self._segments)), segment)
+        self._count([segment], 1)
 
     def set_consumers(
         self, batch_rows: int, consumer_count: int, prefetched_count: int = 0
