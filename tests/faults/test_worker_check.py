@@ -207,17 +207,16 @@ def test_worker_proceeds_and_the_status_says_so_if_no_input_can_run_again(job, c
 
 def test_check_computes_only_the_first_rows_of_a_long_input(job, cluster, tmp_path):
     def decode(row):
-        for index in range(20_000):
-            if "IS_LATE" in os.environ and row["item"] == "long":
+        for index in range(20_000 if row["item"] == "long" else 0):
+            if "IS_LATE" in os.environ:
                 with open(tmp_path / "late-rows", "a") as file:
                     file.write("x")
                 time.sleep(0.01)
             yield {"index": index}
-        while row["item"] != "long" and not (tmp_path / "end").exists():
-            time.sleep(0.05)
+        time.sleep(0 if row["item"] == "long" or (tmp_path / "end").exists() else 0.2)
 
     job.add_worker()
-    for items in (["long"], ["long", *"abcdefgh"]):
+    for items in (["long"], ["long", *map(str, range(5000))]):
         rows = hr.from_items(items).flat_map(decode).map_batches(lambda batch: batch)
         submitted = cluster.client.submit(rows.write_delta(job.table_path))
         if len(items) == 1:
