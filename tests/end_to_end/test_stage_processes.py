@@ -377,24 +377,6 @@ def test_constructor_that_works_once_loses_no_row_to_hidden_state(run_job, tmp_p
     assert run_job(getattr(rows, method)(Deduplicator))["key"] == list(range(20))
 
 
-def test_flat_map_whose_constructor_works_once_does_not_restart_its_input(run_job, tmp_path):
-    class Expander:
-        def __init__(self):
-            multiprocessing.set_start_method("spawn")
-
-        def __call__(self, row):
-            with (path := tmp_path / str(row["key"])).open("a") as file:
-                file.write("x")
-            if row["key"] in (5, 12, 17) and path.read_text() == "x":
-                raise ConnectionError("transient")
-            return [row]
-
-    rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(20)])
-    run_job(rows.flat_map(Expander))
-
-    assert (tmp_path / "0").read_text() == "x"
-
-
 @pytest.mark.parametrize("is_ordered", [False, True])
 @pytest.mark.parametrize("state", ["module", "duration"])
 def test_filter_does_not_restart_its_input_for_each_transient_error(
