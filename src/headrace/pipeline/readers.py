@@ -2,12 +2,13 @@
 
 import os
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import Any
 
 from headrace.errors import ConfigurationError, ManifestError
 from headrace.pipeline.builder import Pipeline
 from headrace.pipeline.fingerprint import compute_digest
-from headrace.pipeline.stage import validate_column_names
+from headrace.pipeline.stage import build_stage, validate_column_names
 from headrace.protocol.messages.source import (
     DeltaSource,
     FileSource,
@@ -74,7 +75,8 @@ def read_results(uri: Uri, columns: Iterable[str] | None = None) -> Pipeline:
     if columns is not None:
         names = tuple(dict.fromkeys(validate_column_names("columns", columns)))
     source = ResultSource(normalize_uri(uri).rstrip("/"), names)
-    return Pipeline(source).flat_map(ResultReader(names), name="read_results")
+    stage = build_stage("flat_map", ResultReader(names), {"name": "read_results"})
+    return Pipeline(source, (replace(stage, is_built_in=True),))
 
 
 def read_files(pattern: Uri) -> Pipeline:
