@@ -213,6 +213,18 @@ def test_released_id_of_several_shards_stores_no_sample_twice(server, run_job, t
         run_job("get?shard=1", ["shard"])
 
 
+@pytest.mark.slow
+def test_released_shard_without_a_validator_is_replaced_under_another_url(
+    server, run_job, tmp_path
+):
+    server.headers = {}
+    run_job("get?shard=1&token=a")
+    forget_records(tmp_path)
+    server.samples = {"x/0": "2"}
+
+    assert run_job("get?shard=1&token=b", ["shard"]) == (1, "2")
+
+
 def list_ids(urls, directory, id_parameters=None):
     source = hr.read_webdataset(urls, id_parameters).source
     with closing(open_manifest(source, directory, str(directory / "table"))) as manifest:

@@ -128,7 +128,7 @@ class ShardRegistry:
         elif record.parameters is None and list_unsigned_parameters(url):
             self._adopted_keys[record.shard_id].update(index.references)
         if record.parameters is None:
-            record.version = record.version or build_released_version(index, record.shard_id)
+            record.version = record.version or self._choose_released_version(index, record.shard_id)
         elif index.digest and record.digest:
             if index.digest != record.digest:
                 record.version = f"{index.version}-{index.digest}"
@@ -266,6 +266,13 @@ class ShardRegistry:
                 if record not in self._listed_records:
                     return self._match_record(index.uri, record)
         return None
+
+    def _choose_released_version(self, index: ShardIndex, shard_id: str) -> str:
+        version = build_released_version(index, shard_id)
+        # The stored samples may be of another URL, and a size alone does not show equal content.
+        if self._id_parameters is not None and version.endswith(f"-{MISSING_VALIDATOR_TAG}"):
+            return f"{version}-{index.digest}"
+        return version
 
     def _choose_id(self, url: str) -> str:
         parameters = list_parameters(url)
