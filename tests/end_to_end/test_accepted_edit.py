@@ -64,6 +64,7 @@ def reject_last_item(row):
     [
         (change_last_value, r"column 'value' of input '11'.*volatile_columns=\['value'\]"),
         (randomize_value, "column 'value'"),
+        (lambda row: {"other": 2 * row["item"]}, "'value' is missing; the column 'other' is new"),
         (reject_last_item, "cannot accept.*ZeroDivisionError"),
     ],
 )

@@ -92,7 +92,8 @@ def test_worker_that_joins_the_first_job_with_other_values_is_excluded(job, scal
     worker = job.add_worker(embed_SCALE=scale)
 
     assert "column 'value'" in job.wait_for_fault(worker)
-    assert job.finish().event_counts["worker_excluded"] >= 1
+    status = job.finish()
+    assert (status.event_counts["worker_excluded"] >= 1, status.unchecked_worker_count) == (True, 1)
 
 
 @pytest.mark.parametrize(

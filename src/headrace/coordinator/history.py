@@ -51,6 +51,7 @@ class EventHistory:
         self.repeated_count = saved.repeated_count
         self.has_uncounted_repeats = saved.has_uncounted_repeats
         self.input_losses = saved.input_losses
+        self.unchecked_worker_count = saved.unchecked_worker_count
         self.has_unsaved_changes = False
         self._get_time_s = get_time_s
         self._emit_log = emit_log
@@ -163,6 +164,10 @@ class EventHistory:
         record.state = "active"
         self.record_event("worker_joined", "the worker joined the job", worker_id=spec.worker_id)
 
+    def record_unchecked_worker(self) -> None:
+        self.unchecked_worker_count += 1
+        self.has_unsaved_changes = True
+
     def list_active_workers(self) -> list[str]:
         return [key for key, record in self._workers.items() if record.state == "active"]
 
@@ -229,6 +234,7 @@ class EventHistory:
             repeated_count=self.repeated_count,
             has_uncounted_repeats=self.has_uncounted_repeats,
             input_losses=self.input_losses,
+            unchecked_worker_count=self.unchecked_worker_count,
         )
 
     def _publish_change(self, event: HistoryEvent, text: str) -> None:

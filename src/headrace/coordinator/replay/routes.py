@@ -1,6 +1,8 @@
 """Chooses the workers of a replay. Each stage is pinned, so a result has known producers."""
 
 import zlib
+from collections.abc import Iterable, Iterator
+from itertools import filterfalse
 
 from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.scheduling.scheduler import Scheduler
@@ -23,27 +25,23 @@ class RoutePlanner:
         for a stage without an admitted worker.
         """
         route: Route = {}
+        rank = zlib.crc32(main_id.encode()) + variant
         for index in self.indexes:
             used_ids = [key for key in reversed(route.values()) if self._can_help(key, index)]
             if self._can_run(main_id, index):
                 route[index] = main_id
             elif used_ids:
                 route[index] = used_ids[0]
-            elif worker_ids := self._list_helpers(index, may_use_candidates):
-                rank = zlib.crc32(main_id.encode()) + variant
-                route[index] = worker_ids[rank % len(worker_ids)]
+            elif helper_id := self._select_helper(index, rank, may_use_candidates):
+                route[index] = helper_id
             else:
                 return None
         return route
 
     def plan_admitted_route(self, variant: int) -> Route | None:
         """Return a route without candidates. A new coordinator chooses the same for `variant` 0."""
-        workers = self._membership.workers_by_stage[0]
-        holder_ids = self._list_helpers(0, may_use_candidates=False)
-        holder_ids.sort(key=lambda key: (-workers[key].memory_bytes, key))
-        if not holder_ids:
-            return None
-        return self.plan_route(holder_ids[variant % len(holder_ids)], 0, may_use_candidates=False)
+        holder_id = self._select_helper(0, variant, may_use_candidates=False)
+        return self.plan_route(holder_id, 0, may_use_candidates=False) if holder_id else None
 
     def plan_control_route(self, route: Route, variant: int) -> Route | None:
         """Return `route` with admitted workers in place of its candidates."""
@@ -51,8 +49,8 @@ class RoutePlanner:
         for index, worker_id in route.items():
             if worker_id not in self._membership.candidate_ids:
                 control[index] = worker_id
-            elif worker_ids := self._list_helpers(index, may_use_candidates=False):
-                control[index] = worker_ids[variant % len(worker_ids)]
+            elif helper_id := self._select_helper(index, variant, may_use_candidates=False):
+                control[index] = helper_id
             else:
                 return None
         return None if control == route else control
@@ -62,25 +60,26 @@ class RoutePlanner:
 
     def list_unserved_indexes(self) -> list[int]:
         """Return the stages that no admitted worker has a share of."""
-        membership = self._membership
         return [
             index
             for index in self.indexes
-            if not any(
-                key not in membership.candidate_ids and self._hosts.has_share(key, index)
-                for key in membership.workers_by_stage[index]
-            )
+            if not any(self._hosts.has_share(key, index) for key in self._list_admitted_ids(index))
         ]
 
-    def _list_helpers(self, index: int, may_use_candidates: bool) -> list[str]:
-        """Prefer admitted workers that take ordinary inputs, and then the other admitted ones."""
-        worker_ids = [
-            k for k in self._membership.workers_by_stage[index] if self._can_run(k, index)
-        ]
-        return sorted(
-            [key for key in worker_ids if self._can_help(key, index)]
-            or set(worker_ids) - self._membership.candidate_ids
-            or (worker_ids if may_use_candidates else ())
+    def _list_admitted_ids(self, index: int) -> Iterator[str]:
+        is_candidate = self._membership.candidate_ids.__contains__
+        return filterfalse(is_candidate, self._membership.workers_by_stage[index])
+
+    def _select_helper(self, index: int, rank: int, may_use_candidates: bool) -> str | None:
+        """Prefer an admitted worker that takes ordinary inputs, and then any admitted one."""
+        admitted_ids = _rotate_ids(self._list_admitted_ids(index), rank)
+        worker_ids = self._membership.workers_by_stage[index] if may_use_candidates else ()
+        return (
+            next((key for key in admitted_ids if self._can_help(key, index)), None)
+            or next((key for key in admitted_ids if self._can_run(key, index)), None)
+            or next(
+                (key for key in _rotate_ids(worker_ids, rank) if self._can_run(key, index)), None
+            )
         )
 
     def _can_run(self, worker_id: str, index: int) -> bool:
@@ -90,3 +89,9 @@ class RoutePlanner:
     def _can_help(self, worker_id: str, index: int) -> bool:
         is_available = index > 0 or self._scheduler.accepts_inputs(worker_id)
         return is_available and self._hosts.can_host(worker_id, index)
+
+
+def _rotate_ids(worker_ids: Iterable[str], rank: int) -> list[str]:
+    ordered = sorted(worker_ids)
+    offset = rank % max(1, len(ordered))
+    return ordered[offset:] + ordered[:offset]

@@ -109,7 +109,10 @@ class WorkerChecks:
             self._record_admission(worker_id, admission)
             return admission
         has_outputs = self._has_table_sample or self.recent_outputs.commit_count
-        if admission is None and not (has_outputs and self._list_user_indexes(spec)):
+        if admission is None and not self._list_user_indexes(spec):
+            return Admission()
+        if admission is None and not has_outputs:
+            self._job.history.record_unchecked_worker()
             return Admission()
         self._candidates[worker_id] = _Candidate(spec, TrialGroup(self._context))
         self._membership.candidate_ids.add(worker_id)
@@ -228,6 +231,8 @@ class WorkerChecks:
         if (sample := self._select_sample()) is None:
             return
         if not (sample.row_counts and indexes):
+            if indexes:
+                self._job.history.record_unchecked_worker()
             self._finish_check(candidate, Admission())
             return
         if any(self._limits.awaits_share(worker_id, index) for index in indexes):
@@ -333,6 +338,7 @@ class WorkerChecks:
 
     def _skip_check(self, candidate: _Candidate, reason: str) -> None:
         self.notice = _UNCHECKED
+        self._job.history.record_unchecked_worker()
         text = f"the worker joined unchecked, because it could run no committed input: {reason}"
         self._job.history.record_event("replay", text, worker_id=candidate.spec.worker_id)
         self._finish_check(candidate, Admission())

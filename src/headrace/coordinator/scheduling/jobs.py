@@ -171,6 +171,7 @@ class Job:
             event_counts=dict(self.history.event_counts),
             repeated_count=self.history.repeated_count,
             has_uncounted_repeats=self.history.has_uncounted_repeats,
+            unchecked_worker_count=self.history.unchecked_worker_count,
         )
 
 

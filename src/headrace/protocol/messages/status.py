@@ -96,6 +96,8 @@ class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     # An event has repeated an unknown number of inputs, so `repeated_count` is a lower bound.
     has_uncounted_repeats: bool = False
     input_losses: InputLosses | None = None
+    # The workers that have joined when their rows could be compared with none of the table.
+    unchecked_worker_count: int = 0
 
 
 class LogRecord(Struct, frozen=True, kw_only=True):
@@ -200,6 +202,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     event_counts: dict[EventKind, int] = {}
     repeated_count: int = 0
     has_uncounted_repeats: bool = False
+    unchecked_worker_count: int = 0
 
     @property
     def has_ended(self) -> bool:

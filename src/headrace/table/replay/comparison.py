@@ -3,7 +3,7 @@
 import math
 import time
 from collections import defaultdict
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from statistics import median_low
 from typing import NamedTuple
 
@@ -25,8 +25,6 @@ _MIN_LARGE_OFFSET = 2.0**24
 _MAX_JOB_AGE_S = 86_400
 # The error of single precision, which is accepted whatever the spread.
 _MIN_TOLERANCE = 2e-7
-# `match_first_row` compares rows one at a time, and accepts a longer output.
-_MAX_MATCHED_ROW_COUNT = 2000
 # The key in the result of `compare_outputs` for a difference in the number of rows.
 _ROW_COUNT_PATH = ("row_index",)
 
@@ -69,24 +67,17 @@ def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dic
     for path, items in distances.items():
         if description := _describe_distances(items):
             differences[path] = f"column {'.'.join(path)!r} {description}"
+    for name in [path[0] for path in differences if len(path) == 1 and path != _ROW_COUNT_PATH]:
+        pairs = [(old[key], new[key]) for key in new if key in old]
+        if not any(_has_values(output, name) for output, _ in pairs):
+            differences[name,] = f"the column {name!r} is new"
+        elif not any(_has_values(output, name) for _, output in pairs):
+            differences[name,] = f"the column {name!r} is missing"
     return differences
 
 
-def match_first_row(old: Output, new: Output, ignored_paths: Container[FieldPath]) -> Output:
-    """Return `new` with the row count of `old`, and only the row closest to its first one."""
-    if not old.row_count or new.row_count > min(len(new.rows), _MAX_MATCHED_ROW_COUNT):
-        return old
-    old_row = old.rows.slice(0, 1)
-    index = new.rows.schema.get_field_index("row_index")
-
-    def measure_distance(row: pa.Table) -> tuple[int, float]:
-        pairs = _measure_distances(*_align_rows(old_row, row), ())
-        distances = [distance for path, distance in pairs if path not in ignored_paths]
-        return sum(d.unequal_count for d in distances), sum(d.squared_error for d in distances)
-
-    rows = (new.rows.slice(start, 1) for start in range(new.row_count))
-    rows = (row.set_column(index, "row_index", old_row["row_index"]) for row in rows)
-    return Output(old.row_count, min(rows, key=measure_distance))
+def _has_values(output: Output, name: str) -> bool:
+    return name in output.rows.column_names and output.rows[name].null_count < len(output.rows)
 
 
 def _describe_distances(items: list[tuple[_Distance, str]]) -> str | None:
