@@ -1,6 +1,7 @@
 """The local files that a stage reads are part of its pipeline."""
 
 import importlib
+import os
 import runpy
 import shutil
 import sqlite3
@@ -174,6 +175,16 @@ def test_code_that_is_neither_sent_nor_installed_is_observed(run_job, tmp_path, 
         run_job(hr.from_items(range(3)).map(stage))
 
 
+def test_file_that_a_constructor_touches_is_observed(run_job, weights_path):
+    stage = build_model(lambda: (os.utime(weights_path), weights_path.read_text()))
+    for count in (1, 2):
+        assert run_job(hr.from_items(range(count)).map(stage)).committed_count == 1
+    weights_path.write_text("2")
+
+    with expect_refusal("weights"):
+        run_job(hr.from_items(range(3)).map(stage))
+
+
 def test_moved_file_passes_and_an_additional_one_does_not(run_job, tmp_path):
     def load_weights():
         return [path.read_text() for path in tmp_path.glob("models*/*")]
@@ -217,10 +228,16 @@ def test_cache_that_a_constructor_fills_may_be_cold_or_warm(run_job, tmp_path):
         assert run_job(hr.from_items(range(count)).map(stage)).committed_count == 1
 
 
-def test_download_into_a_temporary_directory_is_observed(run_job, weights_path):
+def download_in_subprocess(url, path):
+    code = "import sys, urllib.request; urllib.request.urlretrieve(*sys.argv[1:])"
+    subprocess.run([sys.executable, "-c", code, url, path], check=True)
+
+
+@pytest.mark.parametrize("download", [urllib.request.urlretrieve, download_in_subprocess])
+def test_download_into_a_temporary_directory_is_observed(run_job, weights_path, download):
     def download_weights():
         with tempfile.TemporaryDirectory() as directory:
-            urllib.request.urlretrieve(url, path := Path(directory, "model.pt"))
+            download(url, path := Path(directory, "model.pt"))
             path.read_bytes()
 
     with closing(

@@ -13,7 +13,7 @@ import threading
 import time
 from typing import Any
 
-from headrace.memory.gate import ARCHITECTURES, INTERRUPT_SIGNAL
+from headrace.memory.gate import ARCHITECTURES, INTERRUPT_SIGNAL, Syscall
 from headrace.memory.procfs import read_file
 
 # A call counts as blocking if the thread is in it at both ends of this interval.
@@ -59,7 +59,9 @@ def _start_watcher(pid: int) -> int:
 
 
 def _interrupt_blocking_call(pid: int) -> None:
-    gated_numbers = ARCHITECTURES[os.uname().machine].numbers.values()
+    numbers = ARCHITECTURES[os.uname().machine].numbers
+    # The gate only notes a `connect`, which then blocks in the kernel.
+    gated_numbers = [number for call, number in numbers.items() if call is not Syscall.CONNECT]
     previous_call = b""
     _pending_signals.add(INTERRUPT_SIGNAL)
     # This schedules the handler without sending a signal.

@@ -28,6 +28,7 @@ class Syscall(enum.Enum):
     BRK = (12, 214)
     CLONE = (56, 220)
     CLONE3 = (435, 435)
+    CONNECT = (42, 203)
     EXECVE = (59, 221)
     FORK = (57, None)
     MEMFD_CREATE = (319, 279)
@@ -142,8 +143,8 @@ def build_filter(architecture: Architecture, *, observes_files: bool = False) ->
         Syscall.SIGACTION: notify_if_action_is_set,
     }
     if observes_files:
-        path_calls = (Syscall.EXECVE, Syscall.RENAME, Syscall.RENAMEAT, Syscall.RENAMEAT2)
-        rules |= {syscall: [_NOTIFY] for syscall in path_calls}
+        renames = (Syscall.RENAME, Syscall.RENAMEAT, Syscall.RENAMEAT2)
+        rules |= {syscall: [_NOTIFY] for syscall in (Syscall.CONNECT, Syscall.EXECVE, *renames)}
         rules[Syscall.OPENAT2] = [_UNSUPPORTED]  # A filter cannot read its flags either.
     program = [
         (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),

@@ -17,7 +17,7 @@ from headrace.memory.gate import GateListener, Notification, Syscall
 from headrace.memory.ledger import GROWTH_STEP_BYTES
 from headrace.memory.mappings import Extent, get_extent
 from headrace.memory.monitor import MemoryMonitor
-from headrace.memory.opens import PATH_SYSCALLS, may_create_file
+from headrace.memory.opens import is_only_observed
 from headrace.memory.process import Grant, TrackedProcess, compute_upper_bound
 from headrace.memory.procfs import Mapping, list_process_tree, read_process_id
 from headrace.memory.reclaim import RECLAIM_SIGNAL
@@ -151,7 +151,7 @@ class ProcessTree:
         """The second half: resume the call, unless it needs memory."""
         if not self._listener:
             return None
-        if notification.syscall in PATH_SYSCALLS and not may_create_file(notification):
+        if is_only_observed(notification):
             self._listener.resume_call(notification.request_id)
             return None
         try:

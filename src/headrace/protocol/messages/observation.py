@@ -14,7 +14,8 @@ from msgspec import Struct
 ObservationKind = Literal["construction", "file", "volatile", "library"]
 ObservationKey = tuple[int, ObservationKind, str]
 # required: the file is older than the run, so every construction must read the same content.
-# download: it was written during the run and then read, by a process that has used the network.
+# download: it has changed during the run, and the constructor has not computed it by itself. It is
+#           compared with the downloads of the same name.
 # optional: another construction may read it or not, as with a cache or a scratch file.
 FileRole = Literal["required", "download", "optional"]
 

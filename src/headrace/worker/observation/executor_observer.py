@@ -43,8 +43,11 @@ class OpenedFile(NamedTuple):
     normal_path: str
     # What identifies it in a call: `normal_path`, or a path relative to the worker's directory.
     name: str
-    is_read: bool
-    is_writable: bool
+    flags: int
+
+    @property
+    def is_read(self) -> bool:
+        return not self.flags & _WRITE_FLAGS
 
 
 class _LoadedFile(NamedTuple):
@@ -72,9 +75,9 @@ class ExecutorObserver:
         self._exemptions = [Exemptions(exempt_paths, stage.named_paths) for stage in stages]
         self._user_offsets = [index for index, stage in enumerate(stages) if stage.observes_files]
         self._directory = os.getcwdb()
-        # By stage offset and normal path: what the constructors have read, and have only written.
+        # By stage offset and normal path: what the constructors have read, and have written.
         self._loaded_files: dict[tuple[int, str], _LoadedFile] = {}
-        self._created_paths: dict[tuple[int, str], str] = {}
+        self._written_files: dict[tuple[int, str], OpenedFile] = {}
         self._has_voted = False
         self._digest_wait_count = self._acceptance_wait_count = 0
         for offset in self._user_offsets:
@@ -100,7 +103,7 @@ class ExecutorObserver:
                 return None
             offset = self._user_offsets[0]
         is_read = not call.flags & _WRITE_FLAGS
-        if not is_read and (self.is_constructed or call.flags & os.O_APPEND):
+        if not is_read and self.is_constructed:
             return None
         if is_read:  # Python reads a module's bytecode in place of its source, if it has any.
             call = call._replace(name=_BYTECODE_PATTERN.sub(rb"\1.py", call.name))
@@ -111,14 +114,14 @@ class ExecutorObserver:
             return None
         name = os.path.normpath(os.fsdecode(call.name))
         name = name if call.directory == self._directory else normal_path
-        return OpenedFile(offset, path, normal_path, name, is_read, bool(call.flags & os.O_ACCMODE))
+        return OpenedFile(offset, path, normal_path, name, call.flags)
 
     async def check_file(self, file: OpenedFile, inputs: list[RunningInput]) -> bool:
         """Return True once the open may proceed, or False if the executor must be replaced."""
         if is_volatile(file.normal_path, self._stages[file.stage_offset].volatile_files):
             await self._check_volatile_file(file)
         elif not file.is_read:
-            self._created_paths[file.stage_offset, file.normal_path] = file.path
+            self._written_files[file.stage_offset, file.normal_path] = file
         elif not self.is_constructed:
             await self._load_file(file)
         elif loaded := self._find_loaded_file(file.normal_path):
@@ -168,7 +171,9 @@ class ExecutorObserver:
         # The first stamp of a file that is older than the run shows whether it changes.
         if stamp and stamp.size_bytes and (not loaded or self._run.is_written_in_run(loaded.stamp)):
             digest = asyncio.ensure_future(self._files.compute_digest(file.path, stamp))
-            self._loaded_files[key] = _LoadedFile(file.path, stamp, digest, file.is_writable)
+            self._loaded_files[key] = _LoadedFile(
+                file.path, stamp, digest, bool(file.flags & os.O_ACCMODE)
+            )
             if self._run.is_written_in_run(stamp):  # The constructor may delete it soon.
                 await self._wait_for_digest(digest)
 
@@ -179,8 +184,10 @@ class ExecutorObserver:
     async def _select_role(self, loaded: _LoadedFile, uses_network: bool) -> FileRole | None:
         """Return None if another process has changed the file since the constructor opened it."""
         if self._run.is_written_in_run(loaded.stamp):
-            is_generated = loaded.is_writable or loaded.path.endswith(_CODE_SUFFIXES)
-            return "download" if uses_network and not is_generated else "optional"
+            keys = [(offset, os.path.normpath(loaded.path)) for offset in self._user_offsets]
+            is_computed = not uses_network and any(key in self._written_files for key in keys)
+            is_scratch = is_computed or loaded.is_writable or loaded.path.endswith(_CODE_SUFFIXES)
+            return "optional" if is_scratch else "download"
         if await self._read_stamp(loaded.path) == loaded.stamp:
             return "required"
         return "optional" if loaded.is_writable else None
@@ -194,10 +201,11 @@ class ExecutorObserver:
                     return None
                 files += [FileDigest(key[1], digest, role)] if digest else []
         # A later construction may read these, as it does with a warm cache.
-        for key, path in list(self._created_paths.items()):
-            is_unread = key[0] == offset and key not in self._loaded_files
-            if is_unread and (stamp := await self._read_stamp(path)) and stamp.size_bytes:
-                digest = await self._wait_for_digest(self._files.compute_digest(path, stamp))
+        for key, file in list(self._written_files.items()):
+            if key[0] != offset or key in self._loaded_files or file.flags & os.O_APPEND:
+                continue
+            if (stamp := await self._read_stamp(file.path)) and stamp.size_bytes:
+                digest = await self._wait_for_digest(self._files.compute_digest(file.path, stamp))
                 files += [FileDigest(key[1], digest, "optional")] if digest else []
         return sorted(files, key=lambda file: file.path)
 

@@ -5,8 +5,8 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from headrace.memory.gate import Notification
-from headrace.memory.opens import PATH_SYSCALLS, OpenCall, read_open_call
+from headrace.memory.gate import Notification, Syscall
+from headrace.memory.opens import PATH_SYSCALLS, OpenCall, is_network_connection, read_open_call
 from headrace.protocol.messages.executor import (
     EmitLog,
     ExecutorMessage,
@@ -40,7 +40,7 @@ class ObservationHost:
         self._list_inputs = list_inputs
         self._deliver_message = deliver_message
         self._tasks: set[asyncio.Task[bool]] = set()
-        self._is_closed = False
+        self._is_closed = self._has_connected = False
         # The checks that messages must not overtake, and those messages.
         self._barrier_count = 0
         self._held_messages: deque[ExecutorMessage] = deque()
@@ -49,9 +49,11 @@ class ObservationHost:
         self, notification: Notification, pid: int, resume_call: Callable[[], None]
     ) -> bool:
         """Return whether `notification` is an open that needs a check. That then resumes it."""
-        if notification.syscall not in PATH_SYSCALLS or not self._observer.observes_files:
-            return False
         try:
+            if notification.syscall is Syscall.CONNECT and not self._observer.is_constructed:
+                self._has_connected |= is_network_connection(notification)
+            if notification.syscall not in PATH_SYSCALLS or not self._observer.observes_files:
+                return False
             call = read_open_call(notification)
         except (OSError, OverflowError):  # The caller was killed, or an argument is invalid.
             return False
@@ -87,7 +89,7 @@ class ObservationHost:
     async def _check_construction(self, earlier_checks: set[asyncio.Task[bool]]) -> bool:
         if earlier_checks:
             await asyncio.wait(earlier_checks)
-        uses_network = self._status.read_status().uses_network
+        uses_network = self._has_connected or self._status.read_status().uses_network
         return await self._observer.check_construction(uses_network=uses_network)
 
     def _add_barrier(self, check: Coroutine[Any, Any, bool]) -> None:
