@@ -50,6 +50,7 @@ class _Candidate:
     difference_count: int = 0
     # Its latest difference, if no admitted worker could arbitrate.
     verdict: Verdict | None = None
+    has_event: bool = False
     # The number of stages that had no admitted worker when its latest trial started.
     unserved_count: int = 0
     # The same for the trial of `verdict`.
@@ -326,7 +327,9 @@ class WorkerChecks:
         if verdict.has_control and not other_ids:
             self._exclude_worker(candidate.spec, _describe_verdict(verdict), time_s)
             return
-        if not candidate.verdict:
+        # Before the job's replay has ended, the cause is more likely the pipeline.
+        if self._replay.has_verdict and not candidate.has_event:
+            candidate.has_event = True
             helpers = f", together with {', '.join(sorted(other_ids))}" if other_ids else ""
             text = f"the worker gets no inputs{helpers}: {_describe_verdict(verdict)}"
             self._job.history.record_event("replay", text, worker_id=worker_id)
