@@ -19,6 +19,7 @@ import pytest
 
 import headrace as hr
 from headrace.protocol.messages.observation import MAX_INPUT_FILE_COUNT
+from tests.support.commands import run_headrace
 from tests.support.http_server import LoopbackServer
 
 pytestmark = pytest.mark.slow
@@ -173,6 +174,24 @@ def test_code_that_is_neither_sent_nor_installed_is_observed(run_job, tmp_path, 
 
     with expect_refusal("network_code.py"):
         run_job(hr.from_items(range(3)).map(stage))
+
+
+def test_stage_may_read_the_source_of_its_job_after_an_edit(tmp_path):
+    script = """
+import headrace as hr
+import helpers
+
+def read_sources(row):
+    for path in (read_sources.__code__.co_filename, helpers.__file__):
+        open(path).close()
+    return row
+
+pipeline = hr.from_items(range(COUNT)).map(read_sources).write_delta("table")
+"""
+    for count in "12":
+        (tmp_path / "helpers.py").write_text(f"# Edit {count}")
+        (tmp_path / "pipeline.py").write_text(script.replace("COUNT", count))
+        run_headrace(tmp_path, "run", "pipeline.py")
 
 
 def test_file_that_a_constructor_touches_is_observed(run_job, weights_path):

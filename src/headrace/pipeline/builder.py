@@ -350,6 +350,7 @@ class Pipeline:
             structs.replace(
                 _add_seeds(add_fingerprint(spec, stage, self.volatile_values), stage),
                 needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
+                source_paths=packager.list_source_paths() if spec.observes_files else (),
             )
             for spec, stage in zip(stage_specs, pinned.stages, strict=True)
         ]

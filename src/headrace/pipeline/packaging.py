@@ -11,6 +11,7 @@ Code reaches an executor in one of three ways:
 
 import ast
 import contextlib
+import functools
 import inspect
 import io
 import logging
@@ -120,7 +121,7 @@ class CodePackager:
 
     def build_archive(self) -> bytes:
         """Return a zip archive of the local modules, or b"" if the stages import none."""
-        sources, file = self._read_sources(), io.BytesIO()
+        sources, file = self._sources, io.BytesIO()
         with zipfile.ZipFile(file, "w") as archive:
             for archive_path, (_, source) in sorted(sources.items()):
                 archive.writestr(zipfile.ZipInfo(archive_path), source, zipfile.ZIP_DEFLATED)
@@ -129,7 +130,7 @@ class CodePackager:
     def pin_sources(self, stages: list[StageSpec]) -> list[StageSpec]:
         """Return `stages` for executors that import local modules in place, despite edits."""
         try:
-            sources = self._read_sources()
+            sources = self._sources
         except ConfigurationError:  # So much source is a library.
             return stages
         names = {name.partition("/")[0].removesuffix(".py") for name in sources}
@@ -142,8 +143,18 @@ class CodePackager:
             for stage, call in zip(stages, calls, strict=True)
         ]
 
-    def _read_sources(self) -> dict[str, tuple[Path, bytes]]:
-        """Return the path and text of each local source file, by its path in the archive."""
+    def list_source_paths(self) -> tuple[str, ...]:
+        """Return the client's files, and package directories, whose code the job contains."""
+        functions = [f for f in self._row_definitions.values() if isinstance(f, FunctionType)]
+        paths = {f.__code__.co_filename for f in functions if not is_library_module(f.__module__)}
+        with contextlib.suppress(ConfigurationError):  # Nothing is sent then.
+            for archive_path, (path, _) in self._sources.items():
+                paths.add(str([path, *path.parents][archive_path.count("/")]))
+        return tuple(sorted(map(os.path.abspath, paths)))
+
+    @functools.cached_property
+    def _sources(self) -> dict[str, tuple[Path, bytes]]:
+        """The path and text of each local source file, by its path in the archive."""
         sources: dict[str, tuple[Path, bytes]] = {}
         size_bytes = 0
         pending_names = sorted(self._module_names)

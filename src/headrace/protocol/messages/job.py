@@ -59,6 +59,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     observes_files: bool = False
     # The absolute paths in its code and values, whose files are observed wherever they are.
     named_paths: tuple[str, ...] = ()
+    # The files and packages from which the job's own code comes. The fingerprint covers it.
+    source_paths: tuple[str, ...] = ()
     # The patterns of `write_delta(volatile_files=)`.
     volatile_files: tuple[str, ...] = ()
     # For `store_files` into a directory: its path, and the client's `identify_root_file_system`.

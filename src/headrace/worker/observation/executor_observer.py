@@ -72,7 +72,9 @@ class ExecutorObserver:
         self._files = run_observer.files
         self._stages = stages
         self._first_index = first_index
-        self._exemptions = [Exemptions(exempt_paths, stage.named_paths) for stage in stages]
+        self._exemptions = [
+            Exemptions(exempt_paths, stage.named_paths, stage.source_paths) for stage in stages
+        ]
         self._user_offsets = [index for index, stage in enumerate(stages) if stage.observes_files]
         self._directory = os.getcwdb()
         # By stage offset and normal path: what the constructors have read, and have written.

@@ -76,7 +76,13 @@ def list_exempt_paths(scratch_directory: Path) -> list[str]:
 class Exemptions:
     """The longest of `exempt_paths` and `named_paths` that contains a file decides about it."""
 
-    def __init__(self, exempt_paths: Iterable[str], named_paths: Iterable[str]) -> None:
+    def __init__(
+        self,
+        exempt_paths: Iterable[str],
+        named_paths: Iterable[str],
+        source_paths: Iterable[str] = (),
+    ) -> None:
+        self._source_prefixes = tuple(f"{path}/" for path in source_paths)
         self._named_paths = set(map(os.path.normpath, named_paths))
         self._verdicts = dict.fromkeys([*_USER_PATHS, *self._named_paths], False)
         self._verdicts.update(dict.fromkeys(exempt_paths, True))
@@ -84,6 +90,9 @@ class Exemptions:
     def is_exempt(self, path: str) -> bool:
         """`path` must be absolute and normalized."""
         if path.startswith(_VIRTUAL_PREFIXES):
+            return True
+        # `torch.compile` reads the job's own code, and so does a process pool that imports it.
+        if path.endswith(".py") and f"{path}/".startswith(self._source_prefixes):
             return True
         if path in self._named_paths:
             return False
