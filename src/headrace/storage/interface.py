@@ -66,6 +66,9 @@ class Store(Protocol):
     def delete(self, paths: Iterable[str]) -> None:
         """Delete objects. Missing ones are ignored."""
 
+    def move(self, path: str, new_path: str) -> None:
+        """Rename an object durably. It appears at `new_path` atomically, and replaces any there."""
+
     def open_reader(self, path: str) -> BinaryIO:
         """Return a seekable file with a bounded buffer that reads one version of the object."""
 

@@ -95,6 +95,9 @@ class HttpStore:
     def put_if_absent(self, path: str, data: bytes) -> NoReturn:
         self._refuse_action("write to")
 
+    def move(self, path: str, new_path: str) -> NoReturn:
+        self._refuse_action("write to")
+
     def open_writer(self, path: str, scratch_directory: Path) -> NoReturn:
         self._refuse_action("write to")
 

@@ -86,6 +86,16 @@ class LocalStore:
             with _translate_errors(self._root / path, is_write=True):
                 (self._root / path).unlink(missing_ok=True)
 
+    def move(self, path: str, new_path: str) -> None:
+        target = self._root / new_path
+        with _translate_errors(target, is_write=True):
+            self._create_directory(target.parent)
+            try:
+                (self._root / path).replace(target)
+            except FileNotFoundError:
+                raise ObjectNotFoundError(f"{self._root / path} does not exist") from None
+            _sync_path(target.parent)
+
     def open_reader(self, path: str) -> BinaryIO:
         return open_version(retry_while_unavailable(lambda: _LocalVersion(str(self._root / path))))
 

@@ -37,6 +37,8 @@ if TYPE_CHECKING:
 _PART_BYTES = 5 * MIB
 _MAXIMUM_PART_COUNT = 10_000
 _CONCURRENT_PART_COUNT = 3
+# The limit of CopyObject in S3.
+_MAXIMUM_COPY_BYTES = 5 * 10**9
 
 
 class ObjectStore:
@@ -142,6 +144,19 @@ class ObjectStore:
             for key in keys:
                 with suppress(ObjectNotFoundError):
                     bucket.access_object("delete", key, partial(client.delete, key))
+
+    def move(self, path: str, new_path: str) -> None:
+        bucket, new_key = self._bucket, self._build_writable_key(new_path)
+        size_bytes = self.stat(path).size_bytes
+        with bucket.translate_errors("write", new_key):
+            if size_bytes <= _MAXIMUM_COPY_BYTES:
+                bucket.select_client(new_key).copy(self._build_key(path), new_key)
+            else:
+                part_bytes = max(_PART_BYTES, size_bytes // _MAXIMUM_PART_COUNT + 1)
+                with self.open_reader(path) as file:
+                    client = bucket.select_multipart_client(new_key)
+                    client.put(new_key, file, chunk_size=part_bytes)
+        self.delete([path])
 
     def open_reader(self, path: str) -> BinaryIO:
         info = retry_while_unavailable(lambda: self.stat(path))

@@ -36,6 +36,7 @@ from headrace.table.commit.record_chain import (
     load_later_chain,
 )
 from headrace.table.commit.records import (
+    DELETION_TRANSACTION,
     OUTPUT_COUNT_TRANSACTION,
     RECORD_ID_TRANSACTION,
     REPLACEMENT_COUNT_PROPERTY,
@@ -421,6 +422,8 @@ class OwnedTable:
             build_transaction_action(RECORD_ID_TRANSACTION, record_id),
             build_transaction_action(OUTPUT_COUNT_TRANSACTION, output_count),
         ]
+        if operation == "DELETE" and change.entries:
+            actions.append(build_transaction_action(DELETION_TRANSACTION, record_id))
         replaces_chain = self.chain.head_id and not isinstance(record.base, list)
         with self.store.commit_guard.guard_commit():
             if is_committed := self.log.try_append(operation, actions):
