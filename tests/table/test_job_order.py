@@ -27,7 +27,13 @@ from headrace.table.commit.job_order import (
     wait_for_table,
 )
 from headrace.table.commit.job_owner import compute_owner, fence_job
-from headrace.table.commit.job_result import JobEndedError, check_no_result, write_end, write_result
+from headrace.table.commit.job_result import (
+    JobEndedError,
+    check_no_result,
+    restore_result,
+    write_end,
+    write_result,
+)
 from headrace.table.commit.pipelines import PipelineFingerprint, select_revision
 from headrace.table.delta.actions import build_transaction_action
 from headrace.table.delta.delta_log import DeltaLog
@@ -365,6 +371,18 @@ def test_ticket_does_not_carry_over_to_a_new_table_at_the_same_uri(tmp_path):
 
     with pytest.raises(FencedError, match="deleted or replaced"):
         run_job(tmp_path / "table", OLD, **job)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_late_cancellation_is_stored_wherever_a_ticket_remains(tmp_path, is_deleted):
+    submit_job(table := tmp_path / "table", "job")
+    if is_deleted:
+        shutil.rmtree(table)
+    status = hr.JobStatus(job_id="job", state="cancelled", table_uri=str(table))
+
+    restore_result(TableStore(str(table)), status)
+
+    assert (table.exists(), (table / "_headrace/results/job").exists()) == (not is_deleted,) * 2
 
 
 def test_cancelled_job_cannot_open_its_table(tmp_path):

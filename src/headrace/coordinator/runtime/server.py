@@ -20,7 +20,6 @@ from headrace.coordinator.runtime.state_driver import StateDriver
 from headrace.coordinator.runtime.table_access import (
     admit_job,
     fence_coordinators,
-    restore_cancellation,
     save_result,
     store_cancellation,
 )
@@ -297,7 +296,7 @@ class CoordinatorServer:
         """Once `record` is deleted, only the table keeps a waiting client from running the job."""
         if (status := record.final_status) and status.state == "cancelled":
             stop = self._replace_stop(record.sequence_number)
-            self._start_task(restore_cancellation(status, stop))
+            self._start_task(store_cancellation(status.table_uri, status, stop))
 
     async def _save_job(self, record: commands.JobRecord) -> None:
         error = await self._state.save_record(record)
@@ -324,18 +323,14 @@ class CoordinatorServer:
             await state_write
         if not (table_write.done() and table_write.result()):
             if not self._has_state and status.state == "cancelled":
-                await self._store_cancellation(command)
+                # The job ends at once, but `cancel` waits until the table has the only copy.
+                stop, job_id = self._replace_stop(record.sequence_number), record.job_id
+                self._handle_event(events.JobSaved(time.monotonic(), job_id, _UNSAVED_CANCELLATION))
+                await store_cancellation(command.table_uri, status, stop)
+                self._handle_event(events.CancellationSaved(time.monotonic(), job_id))
                 return
             self._restore_cancellation(record)
         self._handle_event(events.JobSaved(time.monotonic(), record.job_id))
-
-    async def _store_cancellation(self, command: commands.SaveJob) -> None:
-        """End the job at once, but let `cancel` wait until the table has the only durable copy."""
-        job_id = command.record.job_id
-        stop = self._replace_stop(command.record.sequence_number)
-        self._handle_event(events.JobSaved(time.monotonic(), job_id, _UNSAVED_CANCELLATION))
-        await store_cancellation(command, stop)
-        self._handle_event(events.CancellationSaved(time.monotonic(), job_id))
 
 
 def _log_event(job_id: str, record: LogRecord) -> None:

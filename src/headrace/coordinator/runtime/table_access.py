@@ -111,25 +111,13 @@ async def fence_coordinators(command: AbortRun, event: events.RunAborted) -> eve
         return event if event.totals else replace(event, message=event.message or _UNFENCED)
 
 
-async def restore_cancellation(status: JobStatus, stop: threading.Event) -> None:
-    """Store `status` in its table once that is available, unless `stop` is set before."""
-    with suppress(Exception):  # `--state` has the result, and `save_result` has logged the cause.
-        await run_on_new_thread(
-            "headrace-result",
-            lambda: restore_result(TableStore(status.table_uri, stop=stop), status),
-        )
-
-
-async def store_cancellation(command: SaveJob, stop: threading.Event) -> None:
+async def store_cancellation(table_uri: str, status: JobStatus, stop: threading.Event) -> None:
     """Repeat the write of `save_result` until the store accepts it, or `stop` is set."""
 
     def write_table() -> None:
-        status, table_uri = command.record.final_status, command.table_uri
-        assert status is not None and table_uri is not None
         while not stop.is_set():
             try:
-                write_result(TableStore(table_uri, stop=stop), status, command.epoch)
-                return
+                return restore_result(TableStore(table_uri, stop=stop), status)
             except (StorageError, OSError):
                 stop.wait(_RETRY_INTERVAL_S)
 

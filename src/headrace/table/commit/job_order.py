@@ -17,7 +17,7 @@ from headrace.table.commit.job_result import check_no_result, has_job_ended
 from headrace.table.commit.record_chain import RecordChain, load_chain
 from headrace.table.commit.records import RECORD_ID_TRANSACTION, get_record_epoch
 from headrace.table.delta.delta_log import DeltaLog
-from headrace.table.delta.layout import PROGRESS_DIRECTORY
+from headrace.table.delta.layout import build_ticket_path
 from headrace.table.delta.table_store import TableStore, run_concurrently
 
 # How long a job waits for a later one to commit or end. The later one's coordinator may be gone.
@@ -42,7 +42,7 @@ def take_ticket(store: TableStore, job_id: str, *, must_exist: bool = False) -> 
     while True:
         number = _find_last_ticket(store, number) + 1
         ticket = _Ticket(job_id, _find_first_unfinished(store, writer, number - 1))
-        is_new = store.put_if_absent(_build_path(number), msgspec.json.encode(ticket))
+        is_new = store.put_if_absent(build_ticket_path(number), msgspec.json.encode(ticket))
         if is_new or _read_job_id(store, number) == job_id:  # The reply may have been lost.
             return number, ticket.first_unfinished < number
 
@@ -116,8 +116,8 @@ def _check_ticket(store: TableStore, writer: Writer, job_id: str, number: int) -
     if _read_job_id(store, number) != job_id:
         raise FencedError(
             f"{store.display_uri} was deleted or replaced after this job was submitted: it lacks "
-            f"the job's ticket, {_build_path(number)}. Submit this job again if its manifest is "
-            "still current."
+            f"the job's ticket, {build_ticket_path(number)}. Submit this job again if its manifest "
+            "is still current."
         )
     if number < writer.ticket and _is_unfinished(store, writer, writer.ticket):
         raise TableBusyError(describe_takeover(store, writer))
@@ -175,8 +175,4 @@ def _read_job_id(store: TableStore, number: int) -> str | None:
 
 
 def _read_ticket(store: TableStore, number: int) -> _Ticket | None:
-    return store.read_json(_build_path(number), _Ticket) if number else None
-
-
-def _build_path(number: int) -> str:
-    return f"{PROGRESS_DIRECTORY}/tickets/{number:010d}"
+    return store.read_json(build_ticket_path(number), _Ticket) if number else None

@@ -10,13 +10,12 @@ from msgspec.structs import replace
 from headrace.errors import TableError
 from headrace.protocol.messages.outcome import unpack_input_ids
 from headrace.protocol.messages.status import JobStatus
-from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.commit.error_table import ErrorTable
 from headrace.table.commit.job_owner import Writer, compute_owner, get_last_writer
 from headrace.table.commit.record_chain import RecordChain, load_chain
 from headrace.table.commit.records import EPOCH_TRANSACTION, Outcome
 from headrace.table.delta.delta_log import DeltaLog, load_snapshot
-from headrace.table.delta.layout import PROGRESS_DIRECTORY
+from headrace.table.delta.layout import PROGRESS_DIRECTORY, build_ticket_path
 from headrace.table.delta.table_store import TableStore
 from headrace.table.repair.missing_files import find_missing_files
 
@@ -81,25 +80,19 @@ def has_job_ended(store: TableStore, job_id: str, last_writer: Writer) -> bool:
 
 
 def restore_result(store: TableStore, status: JobStatus) -> None:
-    """Store `status` if the table exists and lacks it, as after an outage at the job's end."""
-    try:
-        store.stat(_build_path(status.job_id))
-    except ObjectNotFoundError:
-        log = DeltaLog(store)
-        log.refresh()
-        if log.state.version >= 0:
-            write_result(store, status, 0)
+    """Store `status` if the table lacks it, as after an outage at the job's end.
+
+    A directory without tickets was deleted, or no client can submit one of its jobs again.
+    """
+    is_stored = store.read_json(_build_path(status.job_id), _Result)
+    if not is_stored and store.read_json(build_ticket_path(1), dict):
+        write_result(store, status, 0)
 
 
 def check_no_result(store: TableStore, job_id: str) -> None:
     """Raise `JobEndedError` if the table holds a result of the job."""
-    path = _build_path(job_id)
-    try:
-        result = msgspec.json.decode(store.read_through_gateway_outage(path), type=_Result)
-    except ObjectNotFoundError:
+    if (result := store.read_json(path := _build_path(job_id), _Result)) is None:
         return
-    except msgspec.DecodeError as error:
-        raise TableError(f"{path} in {store.display_uri} is corrupt: {error}") from error
     if result.status.state != "succeeded" or _is_table_complete(store, result):
         raise JobEndedError(result.status)
     store.delete([path])

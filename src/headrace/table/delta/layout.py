@@ -20,6 +20,10 @@ COMPACTION_EPOCH = 0
 _DATA_PATH_PATTERN = re.compile(rf"{DATA_DIRECTORY}/(\d{{8}})/(?:(\d+)-)?")
 
 
+def build_ticket_path(number: int) -> str:
+    return f"{PROGRESS_DIRECTORY}/tickets/{number:010d}"
+
+
 def build_data_prefix(epoch: int) -> str:
     """Return the directory of the data files written under `epoch`. Directories sort by epoch."""
     return f"{DATA_DIRECTORY}/{epoch:08d}"

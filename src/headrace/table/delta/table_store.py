@@ -106,7 +106,7 @@ class TableStore:
     def read_json(self, path: str, object_type: type[T]) -> T | None:
         """Return the decoded object at `path`, or None if there is none."""
         try:
-            return msgspec.json.decode(self.read(path), type=object_type)
+            return msgspec.json.decode(self.read_through_gateway_outage(path), type=object_type)
         except ObjectNotFoundError:
             return None
         except msgspec.DecodeError as error:
