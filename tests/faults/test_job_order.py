@@ -1,5 +1,6 @@
 """The order of a table's jobs, across clusters and restarts without `--state`."""
 
+import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -38,6 +39,18 @@ def test_job_of_a_client_which_returns_late_does_not_undo_a_new_job(tmp_path):
             old_job.wait(TIMEOUT_S)
     assert read_columns(tmp_path / "t", ["input_id"]) == [("b",)]
     assert find_unfinished_job(TableStore(str(tmp_path / "t"))) is None
+
+
+def test_jobs_of_a_local_cluster_end_with_it(tmp_path):
+    store, rows = TableStore(str(tmp_path)), hr.from_items([{"input_id": "a"}])
+    with hr.LocalCluster(1, memory="512MiB", cpus=1) as cluster:
+        pipeline = rows.map(lambda _: time.sleep(TIMEOUT_S)).write_delta(tmp_path)
+        jobs = [cluster.client.submit(pipeline) for _ in range(2)]
+        while jobs[0].get_status().state != "running":
+            time.sleep(0.05)
+        assert find_unfinished_job(store) == jobs[0].job_id
+
+    assert find_unfinished_job(store) is None
 
 
 def test_late_wait_for_a_succeeded_job_returns_while_another_job_runs(tmp_path):

@@ -161,6 +161,14 @@ def test_ticket_takes_few_reads_after_many_jobs_without_a_commit(
     assert len(paths) < 30 and not {"_headrace", "_headrace/tickets"} & set(paths)
 
 
+def test_deletion_can_be_queued_behind_the_first_job_of_a_table(tmp_path):
+    store = TableStore(str(tmp_path))
+    with pytest.raises(TableError, match="there is no table"):
+        take_ticket(store, "deletion", must_exist=True)
+    submit_job(tmp_path)
+    assert take_ticket(store, "deletion", must_exist=True) == (2, True)
+
+
 def test_table_of_another_program_gets_no_ticket(tmp_path):
     write_deltalake(tmp_path, pa.table({"value": [1]}))
     with pytest.raises(TableError, match="did not create"):

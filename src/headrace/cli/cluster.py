@@ -71,6 +71,7 @@ def start_coordinator(
         listen_address=listen,
         state_uri=state,
         is_standby=standby,
+        is_local=parent_pid is not None and not state,
         security=security,
         on_listening=lambda address: click.echo(f"The coordinator is listening on {address}"),
         start_dashboard=partial(serve_dashboard, dashboard, security.token) if dashboard else None,

@@ -106,6 +106,11 @@ class Coordinator:
         """Return how many workers have left without draining, and are not replaced."""
         return self._registry.lost_count
 
+    def list_ticket_holders(self) -> list[tuple[str, str]]:
+        """Return the id and the table URI of each unfinished job that has a ticket."""
+        jobs = self._queue.unfinished_jobs.values()
+        return [(job.job_id, job.table_uri) for job in jobs if job.ticket]
+
     def handle_event(self, event: events.Event) -> list[Command]:
         """Apply `event` and return the commands for the I/O layer to execute in order."""
         self._time_s = event.time_s

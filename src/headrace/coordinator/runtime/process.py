@@ -50,6 +50,7 @@ def run_coordinator(
     state_uri: str | None,
     security: Security,
     is_standby: bool = False,
+    is_local: bool = False,
     on_listening: Callable[[str], None] | None = None,
     start_dashboard: Callable[["CoordinatorProcess"], str] | None = None,
 ) -> None:
@@ -59,6 +60,7 @@ def run_coordinator(
         state_uri: Where jobs are kept, so that a restart or a standby resumes them.
         is_standby: Listen only while no other coordinator holds the lease in `state_uri`.
             Otherwise this process takes the lease at once.
+        is_local: The coordinator has no successor, so its unfinished jobs end with it.
         on_listening: Called with the bound address, each time that this process takes over.
         start_dashboard: Called once, with an object whose status any thread may read. It returns
             the dashboard's address.
@@ -71,7 +73,7 @@ def run_coordinator(
         raise ConfigurationError("--standby needs --state, which holds the lease and the jobs")
 
     async def serve_until_signal() -> None:
-        process = CoordinatorProcess(listen_address, state_uri, security, on_listening)
+        process = CoordinatorProcess(listen_address, state_uri, security, on_listening, is_local)
         serving = asyncio.create_task(process.serve_terms(is_standby=is_standby))
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, serving.cancel)
@@ -99,7 +101,9 @@ class CoordinatorProcess:
         state_uri: str | None,
         security: Security,
         on_listening: Callable[[str], None] | None,
+        is_local: bool = False,
     ) -> None:
+        self._is_local = is_local
         self._loop = asyncio.get_running_loop()
         self._listen_address = listen_address
         self._state_uri = state_uri
@@ -169,7 +173,7 @@ class CoordinatorProcess:
                     await server.serve_connections()
             finally:
                 self._server = None
-                await server.close()
+                await server.close(ends_jobs=self._is_local)
 
     async def _bind_socket(self) -> socket.socket:
         try:

@@ -20,6 +20,7 @@ from headrace.coordinator.runtime.state_driver import StateDriver
 from headrace.coordinator.runtime.table_access import (
     admit_job,
     fence_coordinators,
+    save_end,
     save_result,
     store_cancellation,
 )
@@ -109,7 +110,7 @@ class CoordinatorServer:
             notices.cancel()
             watching.cancel()
 
-    async def close(self) -> None:
+    async def close(self, *, ends_jobs: bool = False) -> None:
         """Close all connections and runs, and let a standby take over."""
         self._stopped.cancel()
         self._connections.close_all()
@@ -117,6 +118,8 @@ class CoordinatorServer:
             stop.set()
         for driver in self._drivers.values():
             self._start_task(driver.close())
+        for job_id, table_uri in self.machine.list_ticket_holders() if ends_jobs else ():
+            self._start_task(save_end(job_id, table_uri))
         self._start_task(self._state.release_lease())
         await asyncio.wait(self._tasks, timeout=SHUTDOWN_TIMEOUT_S)
         self._state.close()
@@ -311,7 +314,9 @@ class CoordinatorServer:
             # Only the holder of `--state` records a failure: the job goes on under a successor.
             await state_write
             if command.table_uri:
-                end_write = self._start_task(save_result(command))
+                end_write = self._start_task(
+                    save_end(record.job_id, command.table_uri, command.epoch)
+                )
                 await asyncio.wait([end_write], timeout=SECOND_COPY_TIMEOUT_S)
             self._handle_event(events.JobSaved(time.monotonic(), record.job_id))
             return

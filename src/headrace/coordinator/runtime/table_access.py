@@ -125,16 +125,21 @@ async def store_cancellation(table_uri: str, status: JobStatus, stop: threading.
         await run_on_new_thread("headrace-result", write_table)
 
 
+async def save_end(job_id: str, table_uri: str, epoch: int = 0) -> None:
+    with suppress(Exception):  # The job then counts as unfinished until a later one commits.
+        await run_on_new_thread(
+            "headrace-result",
+            lambda: write_end(TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S), job_id, epoch),
+        )
+
+
 async def save_result(command: SaveJob) -> bool:
-    """Store the job's end in its table, and return whether that makes its final status durable."""
+    """Store the final status in the job's table, and return whether that makes it durable."""
     status, table_uri = command.record.final_status, command.table_uri
     assert status is not None and table_uri is not None
 
     def write_table() -> bool:
         store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
-        if status.state == "failed":
-            write_end(store, status.job_id, command.epoch)
-            return False
         return write_result(store, status, command.epoch)
 
     try:

@@ -13,7 +13,7 @@ from headrace.protocol.messages.admission import Admission
 from headrace.table.commit.error_table import ErrorTable
 from headrace.table.commit.job_marker import Marker, read_marker
 from headrace.table.commit.job_owner import Writer, compute_owner, get_last_writer
-from headrace.table.commit.job_result import check_no_result, has_job_ended
+from headrace.table.commit.job_result import check_no_result, has_job_ended, has_tickets
 from headrace.table.commit.record_chain import RecordChain, load_chain
 from headrace.table.commit.records import RECORD_ID_TRANSACTION, get_record_epoch
 from headrace.table.delta.delta_log import DeltaLog
@@ -36,7 +36,10 @@ class _Ticket(msgspec.Struct):
 
 
 def take_ticket(store: TableStore, job_id: str, *, must_exist: bool = False) -> tuple[int, bool]:
-    """Return the job's new ticket, and whether a lower one is unfinished."""
+    """Return the job's new ticket, and whether a lower one is unfinished.
+
+    `must_exist` refuses a directory that has neither a table nor a job that may create one.
+    """
     writer = _load_writer(store, must_exist=must_exist)
     number = writer.ticket
     while True:
@@ -127,7 +130,7 @@ def _load_writer(store: TableStore, *, must_exist: bool = False) -> Writer:
     log, error_table = DeltaLog(store), ErrorTable(store)
     run_concurrently([log.refresh, error_table.log.refresh])
     chain = None
-    if log.state.version >= 0 or must_exist:
+    if log.state.version >= 0 or (must_exist and not has_tickets(store)):
         log.get_metadata()  # It refuses another program's table.
         if log.state.transactions.get(RECORD_ID_TRANSACTION, 0) < max(error_table.record_id, 1):
             chain = load_chain(store, log, error_table.record_id)

@@ -79,13 +79,16 @@ def has_job_ended(store: TableStore, job_id: str, last_writer: Writer) -> bool:
     return epoch is not None and not (is_owner and last_writer.epoch > epoch)
 
 
+def has_tickets(store: TableStore) -> bool:
+    return store.read_json(build_ticket_path(1), object) is not None
+
+
 def restore_result(store: TableStore, status: JobStatus) -> None:
     """Store `status` if the table lacks it, as after an outage at the job's end.
 
     A directory without tickets was deleted, or no client can submit one of its jobs again.
     """
-    is_stored = store.read_json(_build_path(status.job_id), _Result)
-    if not is_stored and store.read_json(build_ticket_path(1), dict):
+    if has_tickets(store) and not store.read_json(_build_path(status.job_id), _Result):
         write_result(store, status, 0)
 
 
