@@ -1,6 +1,7 @@
 """A store that is slow, throttles, is down or loses replies, and maintenance during a job."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from deltalake import DeltaTable
@@ -40,9 +41,13 @@ def test_store_outage_of_two_minutes_blames_no_input(s3_cluster, store_proxy, fa
 def test_job_submitted_during_an_outage_starts_after_it(s3_cluster, store_proxy):
     s3_cluster.add_worker()
     store_proxy.is_down = True
-    s3_cluster.submit_job()
-    time.sleep(40)
-    store_proxy.is_down = False
+    with ThreadPoolExecutor(1) as pool:
+        submission = pool.submit(s3_cluster.submit_job)
+        s3_cluster.wait_until(lambda: store_proxy.fault_counts["dropped"])
+        time.sleep(40)
+        assert not submission.done()
+        store_proxy.is_down = False
+        submission.result()
     s3_cluster.finish_job()
 
 
