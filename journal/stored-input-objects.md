@@ -1,0 +1,14 @@
+# Stored inputs as immutable objects
+
+`replay.json` was overwritten outside the commit. A fenced job could write a deleted input's row back, and a loop that read the index again after each write left a window for a crash.
+
+| Option | Verdict |
+|---|---|
+| Put the rows in the record | Rejected. Records are copied into snapshots, and a deletion would have to erase those |
+| A field in each change that names an object | Not built. It saves two snapshots per job, but each kind of commit would have to carry it |
+| An object with an id of the record chain, which the summary names | Chosen. A fenced job's object has a lower id than the head whenever it is written, so jobs and `vacuum` delete it by the rule for records |
+
+The object is now written before its commit, so the values that it shares with the output are read from the bundle's files instead of through the index.
+
+WebDataset samples were not stored, because a changed shard fails a job. They are now replayed if the shard has its recorded version. The bounds of a segment in a CSV
+manifest are text, and are stored if they are short numbers. A signed URL is still not stored: it is a credential, and expires.
