@@ -57,6 +57,7 @@ class _Candidate:
     verdict_unserved_count: int = 0
     # If its sample has failed: `RecentOutputs.commit_count` at that time.
     failed_commit_count: int | None = None
+    awaits_commit: bool = False
 
 
 class WorkerChecks:
@@ -98,6 +99,8 @@ class WorkerChecks:
         self._sample_expiry_s = -math.inf
         self._candidates: dict[str, _Candidate] = {}
         self._due_ids: set[str] = set()
+        # By the id of an excluded worker: its difference. It must match before it is admitted.
+        self._excluding_verdicts: dict[str, Verdict] = {}
         # By the id of an admitted worker: its `Admission.unchecked_indexes`, if it has any.
         self._unchecked_indexes: dict[str, frozenset[int]] = {}
         self._is_tick_due = False
@@ -115,7 +118,8 @@ class WorkerChecks:
         if admission is None and not has_outputs:
             self._job.history.record_unchecked_worker()
             return Admission()
-        self._candidates[worker_id] = _Candidate(spec, TrialGroup(self._context))
+        verdict = self._excluding_verdicts.pop(worker_id, None)
+        self._candidates[worker_id] = _Candidate(spec, TrialGroup(self._context), verdict=verdict)
         self._membership.candidate_ids.add(worker_id)
         self._due_ids.add(worker_id)
         return Admission(is_admitted=False)
@@ -186,7 +190,10 @@ class WorkerChecks:
             return
         self._majority_start_s = min(self._majority_start_s, time_s)
         elapsed_s = time_s - self._majority_start_s
-        if not self._replay.has_verdict:
+        # Once a worker has matched, the pipeline is not the cause.
+        if not (
+            self._replay.has_verdict or (self._replay.sample and self._replay.sample.has_matched)
+        ):
             if len(verdicts) == len(candidates) or elapsed_s >= _MINORITY_TIMEOUT_S:
                 self._replay.reject_pipeline(verdicts[0])
         elif elapsed_s >= RETURN_TIMEOUT_S:
@@ -214,16 +221,16 @@ class WorkerChecks:
         if candidate.trials.needs_trial and self._is_trial_due(candidate, unserved_count):
             candidate.unserved_count = unserved_count
             self._start_trial(candidate)
-        if verdict := candidate.trials.advance():
-            self._handle_verdict(candidate, verdict, is_job_running=not unserved_count)
+        if candidate.spec.worker_id in self._candidates and (verdict := candidate.trials.advance()):
+            self._handle_verdict(candidate, verdict)
 
     def _is_trial_due(self, candidate: _Candidate, unserved_count: int) -> bool:
         if candidate.verdict and unserved_count < candidate.unserved_count:
             return True  # An admitted worker can now help or arbitrate.
-        if (commit_count := candidate.failed_commit_count) is not None and (
-            unserved_count or self.recent_outputs.commit_count > commit_count
+        if candidate.awaits_commit and (
+            unserved_count or self.recent_outputs.commit_count != candidate.failed_commit_count
         ):
-            return not candidate.verdict or self._context.time_s >= candidate.next_trial_s
+            candidate.awaits_commit, candidate.next_trial_s = False, -math.inf
         return self._context.time_s >= candidate.next_trial_s
 
     def _start_trial(self, candidate: _Candidate) -> None:
@@ -242,6 +249,7 @@ class WorkerChecks:
             self._finish_check(candidate, Admission(unchecked_indexes=frozenset(indexes)))
             return
         if not (positions := [k for k in sample.list_safe_positions() if k in sample.row_counts]):
+            self._sample_expiry_s = context.time_s
             self._skip_check(candidate, "the inputs were lost with their workers or files")
             return
         # A worker that returns from an exclusion meets other workers and inputs.
@@ -280,9 +288,7 @@ class WorkerChecks:
             self._sample_expiry_s = self._context.time_s + _SAMPLE_AGE_S
         return self._recent_sample
 
-    def _handle_verdict(
-        self, candidate: _Candidate, verdict: Verdict, *, is_job_running: bool
-    ) -> None:
+    def _handle_verdict(self, candidate: _Candidate, verdict: Verdict) -> None:
         time_s = self._context.time_s
         if verdict.kind == "equal":
             self._accept_route(candidate, verdict.route)
@@ -294,14 +300,12 @@ class WorkerChecks:
             candidate.loss_count += delay_s < _MAX_LOSS_DELAY_S
         elif verdict.kind == "different":
             self._record_difference(candidate, verdict)
-        elif candidate.verdict:  # It has differed, so it must match before it is admitted.
-            candidate.next_trial_s = time_s + _DIFFERENCE_DELAY_S
         elif candidate.failed_commit_count is None:
             # An outage must not switch the check off, so the last trial awaits the job's next rows.
             sample = candidate.sample
-            can_wait = is_job_running and sample and (sample.files or sample.has_matched)
+            candidate.awaits_commit = bool(sample and (sample.files or sample.has_matched))
             candidate.failed_commit_count = self.recent_outputs.commit_count
-            candidate.next_trial_s = time_s + (ROW_TIMEOUT_S if can_wait else 0.0)
+            candidate.next_trial_s = time_s + ROW_TIMEOUT_S * candidate.awaits_commit
             self._due_ids.add(candidate.spec.worker_id)
         else:
             failure = verdict.failure
@@ -325,6 +329,7 @@ class WorkerChecks:
         admitted_ids = self._membership.workers.keys() - self._membership.candidate_ids
         other_ids = set(verdict.route.values()) - admitted_ids - {worker_id}
         if verdict.has_control and not other_ids:
+            self._excluding_verdicts[worker_id] = verdict
             self._exclude_worker(candidate.spec, _describe_verdict(verdict), time_s)
             return
         # Before the job's replay has ended, the cause is more likely the pipeline.
@@ -340,6 +345,9 @@ class WorkerChecks:
             self._limits.avoid_worker(worker_id, index, time_s + RETURN_TIMEOUT_S)
 
     def _skip_check(self, candidate: _Candidate, reason: str) -> None:
+        if candidate.verdict:
+            candidate.next_trial_s = self._context.time_s + _DIFFERENCE_DELAY_S
+            return
         self.notice = _UNCHECKED
         self._job.history.record_unchecked_worker()
         text = f"the worker joined unchecked, because it could run no committed input: {reason}"
