@@ -189,7 +189,7 @@ def _describe_counts(status: JobStatus) -> str:
         "skipped": status.skipped_count,
         earlier_label: status.skipped_error_count,
         "changed": status.changed_count,
-        "repeated": status.duplicate_count,
+        "duplicates": status.duplicate_count,
         "remaining": status.remaining_count,
         "of them await their file": status.held_count,
         **{f"held for stage {item.stage}": item.held_input_count for item in status.open_circuits},

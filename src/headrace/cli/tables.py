@@ -118,6 +118,7 @@ def verify_output(
 def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None = None) -> ExitCode:
     """Verify the table against the inputs of `source`, and print the result."""
     from headrace.sources.manifest import open_manifest
+    from headrace.sources.unique_keys import iterate_expected_ids
     from headrace.table.maintenance.verification import verify_table
 
     with ExitStack() as cleanup:
@@ -126,7 +127,7 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
         if source is not None:
             manifest = open_manifest(source, directory, table_uri, is_read_only=True)
             cleanup.enter_context(closing(manifest))
-            input_ids = manifest.iterate_ids()
+            input_ids = iterate_expected_ids(manifest, table_uri, directory)
         report = verify_table(table_uri, input_ids, directory)
     totals = report.totals
     print_text(

@@ -18,7 +18,9 @@ from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.source import SourceSpec
 from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
+from headrace.sources.unique_keys import find_key_duplicates
 from headrace.storage.uri import redact_text
+from headrace.table.commit.records import Progress
 
 # Ids are checked as in a job, but only in a prefix of the manifest that grows from this length.
 _MIN_AUDITED_COUNT = 1000
@@ -37,8 +39,9 @@ def take_rows(source: SourceSpec, stages: list[StageSpec], row_count: int) -> li
         _unpickle_classes_as_copies(),
         InlineRunner(stages) as runner,
     ):
-        for position in range(manifest.input_count):
-            if position == audited_count:
+        positions = find_key_duplicates(manifest, Progress(), Path(scratch_directory))
+        for position in positions.flip(0, manifest.input_count):
+            if position >= audited_count:
                 audited_count = max(2 * position, _MIN_AUDITED_COUNT)
                 duplicates = find_duplicates(manifest, Path(scratch_directory), audited_count)
             if position in duplicates:

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterable
 from dataclasses import replace
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from headrace.errors import ConfigurationError, ManifestError
 from headrace.pipeline.builder import Pipeline
@@ -14,6 +14,7 @@ from headrace.protocol.messages.source import (
     FileSource,
     ManifestSource,
     ResultSource,
+    Selection,
     WebDatasetSource,
 )
 from headrace.sources.shard_ids import get_parameter_name, list_parameters
@@ -21,6 +22,9 @@ from headrace.sources.specs import build_item_source
 from headrace.sources.versions import is_http
 from headrace.sources.webdataset import load_sample
 from headrace.storage.uri import normalize_uri
+
+if TYPE_CHECKING:
+    from pyarrow.compute import Expression
 
 Uri = str | os.PathLike[str]
 
@@ -31,6 +35,9 @@ def read_manifest(
     id_column: str | None = None,
     uri_column: str = "uri",
     version_column: str | None = None,
+    columns: Iterable[str] | None = None,
+    filter: "Expression | None" = None,
+    unique_by: str | Iterable[str] | None = None,
 ) -> Pipeline:
     """Start with one input per manifest row. Rows keep their columns and gain "input_id" and "uri".
 
@@ -39,10 +46,16 @@ def read_manifest(
         id_column: The column that identifies an input across jobs. Default: `uri_column`.
         uri_column: The column that `fetch` reads. Relative paths resolve against the manifest.
         version_column: The column that alone says whether an input has changed since its outcome
-            was stored. Default: all columns.
+            was stored. Default: all of `columns`.
+        columns: The columns that rows have besides the id and the URI. Default: all.
+        filter: A pyarrow expression on any columns. Only rows for which it is true are inputs.
+        unique_by: One or more columns. Of the inputs with equal values in them, a job keeps those
+            with an output, or else the lowest id without an error entry. Nulls are distinct.
     """
     _check_column_names(id_column, uri_column, version_column)
-    return Pipeline(ManifestSource(_normalize_uris(uris), id_column, uri_column, version_column))
+    selection = _build_selection(columns, filter, unique_by)
+    key_columns = (id_column, uri_column, version_column)
+    return Pipeline(ManifestSource(_normalize_uris(uris), *key_columns, selection=selection))
 
 
 def read_delta(
@@ -51,13 +64,18 @@ def read_delta(
     uri_column: str = "uri",
     *,
     version_column: str | None = None,
+    columns: Iterable[str] | None = None,
+    filter: "Expression | None" = None,
+    unique_by: str | Iterable[str] | None = None,
 ) -> Pipeline:
     """Start with one input per row of a Delta table, as the table is when the job is submitted.
 
-    The columns have the same meaning as for `read_manifest`.
+    The other parameters have the same meaning as for `read_manifest`.
     """
     _check_column_names(id_column, uri_column, version_column)
-    return Pipeline(DeltaSource(normalize_uri(uri), id_column, uri_column, version_column))
+    selection = _build_selection(columns, filter, unique_by)
+    key_columns = (id_column, uri_column, version_column)
+    return Pipeline(DeltaSource(normalize_uri(uri), *key_columns, selection=selection))
 
 
 def read_results(uri: Uri, columns: Iterable[str] | None = None) -> Pipeline:
@@ -141,6 +159,22 @@ def _check_column_names(id_column: object, uri_column: object, version_column: o
         raise ConfigurationError(
             f"expected column names, not {id_column=}, {uri_column=} and {version_column=}"
         )
+
+
+def _build_selection(columns: Any, expression: object, unique_by: Any) -> Selection:
+    row_filter = None
+    unique_columns: tuple[str, ...] = ()
+    if columns is not None:
+        columns = tuple(dict.fromkeys(validate_column_names("columns", columns)))
+    if expression is not None:
+        from headrace.sources.filters import encode_filter  # It imports pyarrow.
+
+        row_filter = encode_filter(expression)
+    if unique_by is not None:
+        names = [unique_by] if isinstance(unique_by, str) else unique_by
+        if not (unique_columns := tuple(validate_column_names("unique_by", names))):
+            raise ConfigurationError("unique_by must name at least one column, or be None")
+    return Selection(columns, row_filter, unique_columns)
 
 
 def _normalize_uris(uris: Uri | Iterable[Uri]) -> list[str]:

@@ -4,16 +4,11 @@ Hashes only decide which rows are compared. Every result comes from comparing th
 """
 
 import math
-import os
-import pickle
-import select
-import signal
-import subprocess
-import sys
 import threading
 from array import array
 from collections.abc import Iterator
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -22,16 +17,16 @@ import pyarrow.compute as pc
 from pyroaring import BitMap
 
 from headrace.digests import hash_strings
-from headrace.errors import HeadraceError, ManifestError
+from headrace.errors import ManifestError
 from headrace.partitions import Partitioner
 from headrace.sources.blocks import Block
 from headrace.sources.manifest import Manifest
+from headrace.sources.subprocesses import run_in_subprocess
 from headrace.storage.signed_urls import remove_credentials
 from headrace.storage.uri import redact_text, redact_uri
 
 MAX_IN_PROCESS_INPUT_COUNT = 1_000_000
 MAX_REPORTED_ROW_COUNT = 5
-_POLL_INTERVAL_MS = 100
 
 _POSITION = ("position", pa.uint32())
 _HASH_SCHEMA = pa.schema([("key", pa.uint64()), _POSITION])
@@ -78,47 +73,10 @@ def find_duplicates(manifest: Manifest, scratch_directory: Path, end: float = ma
 
 
 def run_audit(manifest: Manifest, scratch_directory: Path, stop: threading.Event) -> BitMap:
-    """Return `find_duplicates`, from a child process if the manifest is large.
-
-    Beside the threads that lease inputs, its many short numpy calls would mostly wait for the GIL.
-    """
+    """Return `find_duplicates`, from a child process if the manifest is large."""
     if manifest.input_count <= MAX_IN_PROCESS_INPUT_COUNT:
         return find_duplicates(manifest, scratch_directory)
-    command = [sys.executable, "-P", "-m", __name__]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        assert process.stdin and process.stdout
-        try:
-            pickle.dump((manifest, scratch_directory), process.stdin)
-            process.stdin.flush()
-            poller = select.poll()
-            poller.register(process.stdout, select.POLLIN)
-            while not poller.poll(_POLL_INTERVAL_MS):
-                if stop.is_set():
-                    raise ManifestError("the job was stopped during the check of its manifest")
-            result = pickle.load(process.stdout)
-        except (BrokenPipeError, EOFError, pickle.UnpicklingError):
-            raise ManifestError(
-                f"the process that checks the manifest ended with exit code {process.wait()}"
-            ) from None
-        finally:
-            process.kill()
-    if isinstance(result, HeadraceError):
-        raise result
-    return BitMap(result)
-
-
-def _serve_audit() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides what Ctrl-C means.
-    manifest, scratch_directory = pickle.load(sys.stdin.buffer)
-    # The parent keeps the pipe open for as long as it lives.
-    threading.Thread(target=lambda: (os.read(0, 1), os._exit(1)), daemon=True).start()
-    result: BitMap | HeadraceError
-    try:
-        result = find_duplicates(manifest, scratch_directory)
-    except HeadraceError as error:
-        result = error
-    pickle.dump(result, sys.stdout.buffer)
-    sys.stdout.flush()
+    return run_in_subprocess(partial(find_duplicates, manifest, scratch_directory), stop)
 
 
 def _find_repeated_hashes(manifest: Manifest, scratch_directory: Path, end: float) -> BitMap:
@@ -197,7 +155,3 @@ def _build_positions(start: int, block: Block) -> pa.Array:
 
 def _collect_positions(rows: pa.Table) -> BitMap:
     return BitMap(array("I", rows["position"].to_numpy().tobytes()))
-
-
-if __name__ == "__main__":
-    _serve_audit()

@@ -26,7 +26,7 @@ from headrace.sources.columns import (
     find_column,
 )
 from headrace.sources.failures import translate_errors
-from headrace.sources.parts import Part
+from headrace.sources.parts import Part, take_rows
 from headrace.sources.resolution import resolve_uris
 from headrace.sources.text import decode_json_object
 
@@ -52,14 +52,25 @@ class Block:
         """Return the rows at `row_indices`, which are strictly increasing and not empty."""
         # Resolution compiles regular expressions, so it runs once per block, not once per lease.
         uris = self.read_uris().take(row_indices)
-        if row_indices[-1] - row_indices[0] < len(row_indices):
-            return Block(self.part, self.batch.slice(row_indices[0], len(row_indices)), uris)
-        try:
-            return Block(self.part, self.batch.take(row_indices), uris)
-        except pa.ArrowNotImplementedError:
-            # There is no take kernel for string and binary views.
-            rows = [self.batch.slice(index, 1) for index in row_indices]
-            return Block(self.part, pa.concat_batches(rows), uris)
+        return Block(self.part, take_rows(self.batch, row_indices), uris)
+
+    def read_columns(self, names: list[str]) -> list[pa.Array | list[Any]]:
+        """Return columns as the user's file has them, and those of JSON Lines as lists.
+
+        A missing JSON key and an empty cell of a CSV file are null.
+        """
+        if self.part.is_json:
+            rows, partition = self.decode_json_objects(), self.part.partition
+            return [[row.get(name, partition.get(name)) for row in rows] for name in names]
+        return [
+            pc.if_else(pc.equal(self.batch[name], ""), None, self.batch[name])
+            if self.part.is_delimited and name not in self.part.partition
+            else self.batch[name]
+            for name in names
+        ]
+
+    def decode_json_objects(self) -> list[dict[str, Any]]:
+        return list(map(decode_json_object, self.batch[JSON_COLUMN].to_pylist()))
 
     def read_text(self, column_name: str) -> pa.Array:
         """Return a key column as strings, in which null is the empty string."""
@@ -108,7 +119,7 @@ class Block:
             if id_array != self.read_literal_ids():
                 pickled_rows = map(_replace_id, pickled_rows, input_ids)
         else:
-            rows = self._build_rows(excluded_names=["input_id", "uri"])
+            rows = self._build_rows(excluded_names=["input_id", "uri", *self.part.hidden_columns])
             for row, input_id, uri in zip(rows, input_ids, uris, strict=True):
                 row["input_id"] = input_id
                 if keys.uri:
@@ -136,20 +147,24 @@ class Block:
         if self.part.version_column is not None:
             return self._digest_version_column(self.part.version_column)
         # These are the id, or are replaced by the resolved URI.
-        ignored_names = {*self.part.keys, "input_id", "uri", JSON_COLUMN}
-        fields = {name: self.batch[name] for name in names if name not in ignored_names}
+        ignored_names = {*self.part.keys, "input_id", "uri", JSON_COLUMN, *self.part.hidden_columns}
+        renames = self.part.renames
+        fields = {
+            renames.get(name, name): self.batch[name] for name in names if name not in ignored_names
+        }
         fields["uri"] = self.read_uris()
         versions = sum_fields({name: digest_array(column) for name, column in fields.items()})
         if JSON_COLUMN in names:
             rows = self._decode_json_rows()
             for row in rows:
-                row.pop("input_id", None)
-                row.pop("uri", None)
+                for name in ("input_id", "uri", *self.part.hidden_columns):
+                    row.pop(name, None)
             versions += sum_json_fields(rows)
             # A stored value replaces its partition's. Both count if they are equal, because stored
             # versions must not change.
-            for name in self.part.partition.keys() & fields.keys():
-                value = self.part.partition[name]
+            partition = {renames.get(key, key): item for key, item in self.part.partition.items()}
+            for name in partition.keys() & fields.keys():
+                value = partition[name]
                 is_replaced = [repr(row.get(name, value)) != repr(value) for row in rows]
                 versions -= sum_fields({name: digest_array(fields[name])}) * np.array(is_replaced)
         return versions
@@ -161,29 +176,36 @@ class Block:
             column = self.batch[name]
             is_integer = pa.types.is_integer(column.type)
             return digest_array(column.cast(pa.string()) if is_integer else column)
-        rows = self._decode_json_rows()
+        rows = self.decode_json_objects()
         values = [row[find_column(row, "version_column", name)] for row in rows]
         return digest_json_values([str(value) if type(value) is int else value for value in values])
 
     def _decode_json_rows(self) -> list[dict[str, Any]]:
         """Return the rows without their keys, which have columns of their own."""
-        rows = list(map(decode_json_object, self.batch[JSON_COLUMN].to_pylist()))
+        rows = self.decode_json_objects()
         for name in set(filter(None, self.part.keys)):
             for row in rows:
                 del row[find_column(row, "a key", name)]
-        return rows
+        if self.part.columns is None:
+            return rows
+        names = {name: self.part.renames.get(name, name) for name in self.part.columns}
+        return [{names[key]: value for key, value in row.items() if key in names} for row in rows]
 
     def _build_rows(self, excluded_names: list[str]) -> list[dict[str, Any]]:
+        hidden_names = set(self.part.hidden_columns).intersection(excluded_names)
         rows: list[dict[str, Any]] = [{} for _ in range(len(self))]
         with translate_errors(self.part.name):
             for name, column in zip(self.batch.schema.names, self.batch.columns, strict=True):
+                is_partition = name in self.part.partition
                 name = self.part.renames.get(name, name)
                 if name == JSON_COLUMN:
                     for row, values in zip(rows, self._decode_json_rows(), strict=True):
                         row.update(values)
+                        for excluded_name in hidden_names:
+                            row.pop(excluded_name, None)
                 elif name not in (*excluded_names, VERSION_COLUMN, SIZE_COLUMN):
                     for row, value in zip(rows, _convert_column(column), strict=True):
-                        if name not in row or name not in self.part.partition:
+                        if name not in row or not is_partition:
                             row[name] = value
         return rows
 

@@ -1,6 +1,8 @@
 """Reduction of each kind of source to a list of parts."""
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import islice
 from typing import assert_never
 
@@ -13,6 +15,7 @@ from headrace.protocol.messages.source import (
     ItemSource,
     ManifestSource,
     ResultSource,
+    Selection,
     SourceSpec,
     WebDatasetSource,
 )
@@ -26,11 +29,15 @@ from headrace.sources.file_stamps import FileStamps
 from headrace.sources.listing import expand_pattern
 from headrace.sources.manifest_files import load_manifest_files
 from headrace.sources.parts import Part, build_spooled_part
+from headrace.sources.selection import apply_selection
 from headrace.sources.shard_loading import load_shards
 from headrace.sources.spool import Spool
 from headrace.sources.versions import (
     ListedFile,
 )
+
+# Each thread holds a few decoded blocks.
+_SELECTION_THREAD_COUNT = 8
 
 
 def load_parts(
@@ -45,11 +52,11 @@ def load_parts(
     stamps = FileStamps(None if is_read_only else table_uri, on_change)
     match source:
         case ManifestSource():
-            return load_manifest_files(source, spool)
+            return _select_inputs(load_manifest_files(source, spool), source.selection)
         case DeltaSource():
             from headrace.sources.delta import load_delta_table
 
-            return load_delta_table(source, spool)
+            return _select_inputs(load_delta_table(source, spool), source.selection)
         case ResultSource():
             from headrace.sources.results import load_results
 
@@ -66,6 +73,13 @@ def load_parts(
             return [build_spooled_part("the items", batches, "input_id", spool)]
         case _:
             assert_never(source)
+
+
+def _select_inputs(parts: list[Part], selection: Selection) -> list[Part]:
+    if selection == Selection():
+        return parts
+    with ThreadPoolExecutor(_SELECTION_THREAD_COUNT) as pool:
+        return list(pool.map(partial(apply_selection, selection=selection), parts))
 
 
 def _list_inputs(pattern: str, stamps: FileStamps) -> Iterator[ListedFile]:

@@ -4,7 +4,7 @@ import hashlib
 import os
 import threading
 from bisect import bisect_right
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack
 from dataclasses import replace
 from itertools import accumulate
@@ -95,7 +95,14 @@ class Manifest:
                 f"the manifest has {self.input_count} rows; the limit is {MAX_INPUT_COUNT}"
             )
         identity = [
-            (part.name, part.file.version, part.keys, part.version_column, *part.partition.items())
+            (
+                part.name,
+                part.file.version,
+                part.keys,
+                part.version_column,
+                *part.partition.items(),
+                *part.describe_selection(),
+            )
             for part in parts
         ]
         # ".." in a row follows a symbolic link to the manifest's directory, which may be changed.
@@ -104,6 +111,7 @@ class Manifest:
         fields = [FINGERPRINT_VERSION, self._part_starts, identity, directories]
         self.fingerprint = hashlib.sha256(msgspec.json.encode(fields)).hexdigest()
         self.withdrawn_ids = [input_id for part in parts for input_id in part.withdrawn_ids]
+        self.has_unique_columns = any(part.unique_columns for part in parts)
         self._is_closed = False
         self._lock = threading.Lock()
         # Both are in order of last use. A key is the position of the first or the next row.
@@ -132,7 +140,15 @@ class Manifest:
     def iterate_blocks(self, *, keys_only: bool) -> Cursor:
         """Yield every block with its start position, without disturbing `read_inputs`."""
         # Decoding releases the GIL, so it overlaps with the caller's work on the previous block.
-        return prefetch_items(self._open_cursor(0, keys_only))
+        return prefetch_items(self._open_cursor(0, _list_key_columns if keys_only else None))
+
+    def iterate_unique_blocks(self) -> Cursor:
+        """Like `iterate_blocks`, for blocks with only the ids and the columns of `unique_by`."""
+
+        def list_columns(part: Part) -> list[str]:
+            return [*filter(None, [part.keys.id or part.keys.uri]), *part.unique_columns]
+
+        return prefetch_items(self._open_cursor(0, list_columns))
 
     def iterate_ids(self) -> Iterator[pa.Array]:
         """Yield every id in position order, as string arrays."""
@@ -196,7 +212,7 @@ class Manifest:
         if usable_keys:
             cursor = self._cursors.pop(max(usable_keys))
         else:
-            cursor = self._open_cursor(position, keys_only=False)
+            cursor = self._open_cursor(position, None)
         start, block = next(cursor)
         while start + len(block) <= position:
             start, block = next(cursor)
@@ -213,16 +229,22 @@ class Manifest:
         group_index = bisect_right(group_starts, position) - 1
         return part_index, group_index, group_starts[group_index]
 
-    def _open_cursor(self, position: int, keys_only: bool) -> Cursor:
+    def _open_cursor(
+        self, position: int, list_columns: Callable[[Part], list[str]] | None
+    ) -> Cursor:
         """Yield the blocks from the row group that holds `position` to the end of the manifest."""
         if position >= self.input_count:
             return
         part_index, group_index, start = self._locate_row_group(position)
         for part in self._parts[part_index:]:
-            column_names = sorted(set(filter(None, part.keys))) if keys_only else None
+            column_names = list_columns(part) if list_columns else None
             for batch in part.iterate_batches(part.row_groups[group_index:], column_names):
                 if self._is_closed:
                     raise ManifestError("the manifest is closed")
                 yield start, Block(part, batch)
                 start += len(batch)
             group_index = 0
+
+
+def _list_key_columns(part: Part) -> list[str]:
+    return list(filter(None, part.keys))

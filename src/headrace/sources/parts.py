@@ -6,8 +6,10 @@ from dataclasses import dataclass, field
 from itertools import chain
 from typing import IO, BinaryIO
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from headrace.partitions import group_batches
@@ -69,11 +71,19 @@ class ExternalFile:
 
 @dataclass(frozen=True)
 class RowGroup:
-    """A Parquet row group, which is decoded from its start in blocks of `block_row_count`."""
+    """A Parquet row group, which is decoded from its start in blocks of `block_row_count`.
+
+    Attributes:
+        row_count: The number of its selected rows.
+        start: The index in the file of its first row.
+        mask: Whether each of its rows is selected. None if all are.
+    """
 
     index: int
     row_count: int
     block_row_count: int
+    start: int
+    mask: pa.BooleanArray | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -89,6 +99,10 @@ class Part:
         partition: The columns that the file lacks because its directories name their values.
         withdrawn_ids: Inputs that the source no longer has, and whose outcomes the job deletes.
         url_ids: Converts the ids if they are the URIs by default.
+        columns: The columns or JSON keys that blocks have. None if they have all.
+        hidden_columns: Those of `columns` that neither a row nor its default version includes.
+        unique_columns: The columns of `unique_by`.
+        is_json: The file has `JSON_COLUMN`. Only a part with a selection sets this.
     """
 
     name: str
@@ -102,8 +116,35 @@ class Part:
     partition: Partition = field(default_factory=dict)
     withdrawn_ids: list[str] = field(default_factory=list)
     url_ids: UrlIds | None = None
+    columns: list[str] | None = None
+    hidden_columns: list[str] = field(default_factory=list)
+    unique_columns: list[str] = field(default_factory=list)
+    is_json: bool = False
+
+    @property
+    def is_delimited(self) -> bool:
+        """Whether the user's file is text in which every value is a string."""
+        return self.row_numbers is not None and not self.is_json
+
+    def describe_selection(self) -> list[object]:
+        """Return what a selection adds to the identity of this part, if it has one."""
+        masks = [
+            (group.index, hashlib.sha256(np.packbits(np.asarray(group.mask)).data).hexdigest())
+            for group in self.row_groups
+            if group.mask is not None
+        ]
+        if self.columns is None:
+            return [masks] if masks else []
+        return [masks, self.columns, self.hidden_columns, sorted(self.renames.items())]
 
     def describe_row(self, row_index: int) -> str:
+        for group in self.row_groups:
+            if row_index < group.row_count:
+                if group.mask is not None:
+                    row_index = int(np.flatnonzero(group.mask)[row_index])
+                row_index += group.start
+                break
+            row_index -= group.row_count
         row_number = row_index + 1 if self.row_numbers is None else self.row_numbers[row_index]
         return f"row {row_number} of {redact_text(self.name)}"
 
@@ -111,9 +152,13 @@ class Part:
         self, row_groups: Iterable[RowGroup], column_names: list[str] | None
     ) -> Generator[pa.RecordBatch, None, None]:
         """Yield the rows of `row_groups`. No batch comes from another version of the file."""
-        stored_names = column_names and [
-            name for name in column_names if name not in self.partition
-        ]
+        names = self.columns if column_names is None else column_names
+        stored_names, partition = None, self.partition
+        if names is not None:
+            partition = {name: value for name, value in partition.items() if name in names}
+            stored_names = sorted(set(names).difference(partition))
+            if self.is_json:
+                stored_names = None
         with translate_errors(self.name), self.file.open() as file:
             try:
                 reader = _open_parquet(file)
@@ -128,14 +173,21 @@ class Part:
                     ):
                         if not self.file.pins_version:
                             self.file.check_unchanged()
-                        row_count += len(batch)
-                        for name, value in self.partition.items():
+                        start, row_count = row_count, row_count + len(batch)
+                        if row_group.mask is not None:
+                            indices = np.flatnonzero(row_group.mask[start:row_count])
+                            if not len(indices):
+                                continue
+                            batch = take_rows(batch, indices)
+                        for name, value in partition.items():
                             batch = batch.append_column(name, pa.repeat(value, len(batch)))
                         yield batch
-                    if row_count != row_group.row_count:
+                    mask = row_group.mask
+                    declared_count = row_group.row_count if mask is None else len(mask)
+                    if row_count != declared_count:
                         raise ValueError(
                             f"row group {row_group.index} has {row_count} rows, "
-                            f"but the footer declares {row_group.row_count}"
+                            f"but the footer declares {declared_count}"
                         )
             except Exception:
                 # An overwritten file looks corrupt, so report the overwrite if there was one.
@@ -143,18 +195,31 @@ class Part:
                 raise
 
 
+def take_rows(batch: pa.RecordBatch, row_indices: NDArray[np.integer]) -> pa.RecordBatch:
+    """Return the rows at `row_indices`, which are strictly increasing and not empty."""
+    if row_indices[-1] - row_indices[0] < len(row_indices):
+        return batch.slice(row_indices[0], len(row_indices))
+    try:
+        return batch.take(row_indices)
+    except pa.ArrowNotImplementedError:
+        # There is no take kernel for string and binary views.
+        runs = np.split(row_indices, np.flatnonzero(np.diff(row_indices) > 1) + 1)
+        return pa.concat_batches([batch.slice(run[0], len(run)) for run in runs])
+
+
 def read_footer(file: SpooledFile | ExternalFile) -> tuple[pa.Schema, list[RowGroup]]:
     """Return the schema of `file` and its row groups that are not empty."""
     with file.open() as stream:
         reader = _open_parquet(stream)
     file.check_unchanged()
-    row_groups = []
+    row_groups, start = [], 0
     for index in range(reader.num_row_groups):
         metadata = reader.metadata.row_group(index)
         if metadata.num_rows:
             fitting_count = metadata.num_rows * BLOCK_BYTES // max(1, metadata.total_byte_size)
             block_row_count = min(fitting_count + 1, MAX_BLOCK_ROW_COUNT)
-            row_groups.append(RowGroup(index, metadata.num_rows, block_row_count))
+            row_groups.append(RowGroup(index, metadata.num_rows, block_row_count, start))
+            start += metadata.num_rows
     return reader.schema_arrow, row_groups
 
 

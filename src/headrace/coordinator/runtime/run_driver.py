@@ -115,8 +115,8 @@ class RunDriver:
         # The inputs run meanwhile. Their commits follow this one, because they use the same thread.
         progress = await self._run_operation(thread, self._get_storage().commit_progress)
         if progress and not snapshot.is_audited:
-            event = events.AuditFinished(time.monotonic(), self._job_id, progress.duplicates)
-            self._handle_event(event)
+            duplicates = progress.duplicates - snapshot.duplicates
+            self._handle_event(events.AuditFinished(time.monotonic(), self._job_id, duplicates))
         if not (snapshot.needs_replay or snapshot.needs_sample):
             return
         if sample := await self._run_operation(thread, self._get_storage().select_sample):

@@ -26,6 +26,7 @@ from headrace.protocol.messages.source import ResultSource
 from headrace.protocol.truncation import OMITTED_URI
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
+from headrace.sources.unique_keys import find_key_duplicates
 from headrace.storage.uri import redact_input_id, redact_text, redact_uri
 from headrace.table.commit.committer import Progress, TableCommitter
 from headrace.table.commit.job_marker import write_marker
@@ -100,8 +101,13 @@ class RunStorage:
         elif progress is None and (is_small or self._spec.limit is not None):
             progress = self._uncommitted_progress = self._audit_manifest()
         is_audited, progress = progress is not None, progress or Progress()
+        # After a restart, an input that has failed in this job still counts as its error.
+        duplicates = progress.duplicates | (
+            find_key_duplicates(self.manifest, progress, self._scratch_directory, self._stop)
+            - committer.job_errors
+        )
         self._input_count_without_output = self.manifest.input_count - len(
-            progress.outputs | progress.duplicates
+            progress.outputs | duplicates
         )
         replaced_positions = progress.stale & progress.outputs
         groups = committer.group_replacements(self.manifest.iterate_versions, replaced_positions)
@@ -119,10 +125,10 @@ class RunStorage:
             outputs=progress.outputs - progress.stale,
             errors=errors,
             stale_errors=progress.errors & progress.stale,
-            duplicates=progress.duplicates,
+            duplicates=duplicates,
             is_audited=is_audited,
             has_unaccepted_pipeline=committer.has_unaccepted_pipeline,
-            changed_count=committer.job_changed_count + len(progress.stale),
+            changed_count=committer.job_changed_count + len(progress.stale - duplicates),
             replacement_groups=groups,
             committed_count=committer.job_totals.committed_count,
             job_errors=committer.job_errors,

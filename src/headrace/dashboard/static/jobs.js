@@ -69,7 +69,7 @@ export function renderJob(job) {
     job.stages.length && (workCount ? `${formatProgress(job)} of ${formatCount(workCount)} inputs` : "No input to process"),
     job.changed_count && `${formatCount(job.changed_count)} of them changed`,
     job.skipped_count && `${formatCount(job.skipped_count)} more had an outcome already`,
-    job.duplicate_count && `${formatCount(job.duplicate_count)} repeated rows`,
+    job.duplicate_count && `${formatCount(job.duplicate_count)} duplicates`,
     job.held_count && `${formatCount(job.held_count)} await the rest of their file`,
     ...job.open_circuits.map((item) => `${formatCount(item.held_input_count)} held for stage ${item.stage}`),
     job.finished_rewrite_count && `${formatCount(job.finished_rewrite_count)} files rewritten`,

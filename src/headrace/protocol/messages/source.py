@@ -19,6 +19,21 @@ class PinnedFile(Struct, frozen=True):
     content: bytes | None
 
 
+class RowFilter(Struct, frozen=True):
+    """A pyarrow expression as an Arrow IPC file, and the columns that it names."""
+
+    expression: bytes
+    columns: tuple[str, ...]
+
+
+class Selection(Struct, frozen=True):
+    """The `columns`, `filter` and `unique_by` of `read_manifest` and `read_delta`."""
+
+    columns: tuple[str, ...] | None = None
+    filter: RowFilter | None = None
+    unique_by: tuple[str, ...] = ()
+
+
 class ManifestSource(Struct, frozen=True, tag=True):
     """Manifest files. Each of `uris` is an absolute file, directory or glob.
 
@@ -33,6 +48,7 @@ class ManifestSource(Struct, frozen=True, tag=True):
     requires_uri: bool = False
     # If there are any, they are read in place of what `uris` match now.
     pinned_files: list[PinnedFile] = []
+    selection: Selection = Selection()
 
 
 class DeltaSnapshot(Struct, frozen=True):
@@ -51,6 +67,7 @@ class DeltaSource(Struct, frozen=True, tag=True):
     version_column: str | None = None
     snapshot: DeltaSnapshot | None = None
     requires_uri: bool = False
+    selection: Selection = Selection()
 
 
 class ResultSnapshot(DeltaSnapshot, frozen=True):

@@ -3,6 +3,7 @@
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -52,31 +53,16 @@ def compare_manifest(
     An outcome without a version counts as current, and the manifest's version is staged for it.
     """
     chain = table.chain
-    revisions = chain.summary.list_current_revisions()
-    error_entries = _ErrorEntries(table.error_table.iterate_ids(chain.changes))
-    positions = duplicates.flip(0, input_count)
-
-    def compare_inputs(index: SortedIndex) -> tuple[Progress, BitMap, set[str]]:
-        progress, unversioned = Progress(duplicates=duplicates), BitMap()
-        for rows, states in _join_rows(index, read_manifest(), positions, table.scratch_directory):
-            has_output, error_counts = states.has_output, error_entries.count_entries(rows)
-            has_outcome, has_version = has_output | (error_counts > 0), states.versions != 0
-            is_stale = has_outcome & (
-                (states.outcomes == Outcome.DAMAGED)
-                | (has_output + error_counts > 1)
-                | ~np.isin(states.revisions, revisions)
-                | (has_version & (states.versions != rows.versions))
-            )
-            for bitmap, is_member in (
-                (progress.outputs, has_output),
-                (progress.errors, error_counts > 0),
-                (progress.stale, is_stale),
-                (unversioned, has_outcome & ~is_stale & ~has_version),
-            ):
-                bitmap |= _build_bitmap(rows.positions[is_member])
-        return progress, unversioned, index.unmatched_paths
-
-    progress, unversioned, unmatched_parts = table.search_index(compare_inputs)
+    compare = partial(
+        compare_inputs,
+        read_manifest=read_manifest,
+        positions=duplicates.flip(0, input_count),
+        error_entries=ErrorEntries(table.error_table.iterate_ids(chain.changes)),
+        revisions=chain.summary.list_current_revisions(),
+        scratch_directory=table.scratch_directory,
+    )
+    progress, unversioned, unmatched_parts = table.search_index(compare)
+    progress.duplicates.update(duplicates)
     if unversioned:
         chain.stage_entries(
             IndexEntry(
@@ -96,6 +82,39 @@ def compare_manifest(
     missing_count = max(len(progress.outputs) - totals.committed_count, 0)
     chain.update_summary(table_totals=totals.add_counts(missing_count, 0, 0))
     return progress, unmatched_parts
+
+
+def compare_inputs(
+    index: SortedIndex,
+    *,
+    read_manifest: ManifestReader,
+    positions: BitMap,
+    error_entries: "ErrorEntries",
+    revisions: list[int],
+    scratch_directory: Path,
+) -> tuple[Progress, BitMap, set[str]]:
+    """Compare the inputs at `positions` with their outcomes, of which `revisions` are current.
+
+    Return their progress, those whose outcome has no version, and `index.unmatched_paths`.
+    """
+    progress, unversioned = Progress(), BitMap()
+    for rows, states in _join_rows(index, read_manifest(), positions, scratch_directory):
+        has_output, error_counts = states.has_output, error_entries.count_entries(rows)
+        has_outcome, has_version = has_output | (error_counts > 0), states.versions != 0
+        is_stale = has_outcome & (
+            (states.outcomes == Outcome.DAMAGED)
+            | (has_output + error_counts > 1)
+            | ~np.isin(states.revisions, revisions)
+            | (has_version & (states.versions != rows.versions))
+        )
+        for bitmap, is_member in (
+            (progress.outputs, has_output),
+            (progress.errors, error_counts > 0),
+            (progress.stale, is_stale),
+            (unversioned, has_outcome & ~is_stale & ~has_version),
+        ):
+            bitmap |= _build_bitmap(rows.positions[is_member])
+    return progress, unversioned, index.unmatched_paths
 
 
 def group_replacements(
@@ -144,7 +163,7 @@ def _group_by_key(positions: Positions, keys: NDArray[np.uint32]) -> dict[int, B
     return dict(zip(unique_keys.tolist(), map(_build_bitmap, groups), strict=True))
 
 
-class _ErrorEntries:
+class ErrorEntries:
     """The error table, and not the index, decides which inputs have an error entry."""
 
     def __init__(self, batches: Iterable[list[str]]) -> None:

@@ -1,0 +1,136 @@
+"""Applies the `columns` and `filter` of a source to a part, and finds its `unique_by` columns."""
+
+import re
+from collections.abc import Collection, Iterator
+from dataclasses import replace
+from functools import partial
+from itertools import accumulate
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from headrace.protocol.messages.source import RowFilter, Selection
+from headrace.sources.blocks import Block
+from headrace.sources.columns import JSON_COLUMN, find_column
+from headrace.sources.failures import translate_errors
+from headrace.sources.filters import decode_filter, evaluate_filter
+from headrace.sources.parts import Part, RowGroup, read_footer
+from headrace.storage.threads import prefetch_items
+
+# Every row gets these, whether or not its manifest has them.
+_ADDED_COLUMNS = ("input_id", "uri")
+_MAX_DISPLAYED_FILTER_LENGTH = 300
+_CAST_OPTION_PATTERN = re.compile(r", allow_\w+=false")
+_CAST_REMEDY = (
+    ". The values of a CSV file are text: write field(name).cast('float64') or .cast('bool') to "
+    "compare them with other types"
+)
+
+
+def apply_selection(part: Part, selection: Selection) -> Part:
+    """Return `part` with only the selected rows and columns, or raise `ManifestError`."""
+    if not part.row_groups:
+        return part
+    with translate_errors(part.name):
+        stored_schema = read_footer(part.file)[0]
+        is_json = JSON_COLUMN in stored_schema.names
+        names = _list_json_keys(part) if is_json else stored_schema.names
+        names = list(dict.fromkeys([*names, *part.partition]))
+        unique_columns = [find_column(names, "unique_by", name) for name in selection.unique_by]
+        selected_part = replace(part, unique_columns=unique_columns, is_json=is_json)
+        if selection.columns is not None:
+            selected_part = _select_columns(selected_part, names, selection.columns)
+        if selection.filter is not None:
+            row_groups = _filter_rows(replace(part, is_json=is_json), names, selection.filter)
+            selected_part = replace(selected_part, row_groups=row_groups)
+    return selected_part
+
+
+def _list_json_keys(part: Part) -> list[str]:
+    keys: dict[str, Any] = {}
+    for batch in part.iterate_batches(part.row_groups, [JSON_COLUMN]):
+        for row in Block(part, batch).decode_json_objects():
+            keys |= row
+    return list(keys)
+
+
+def _select_columns(part: Part, names: Collection[str], columns: tuple[str, ...]) -> Part:
+    requested_names: dict[str, str] = {}
+    for name in columns:
+        if name not in _ADDED_COLUMNS or name in names:
+            stored_name = find_column(names, "columns", name)
+            if (other_name := requested_names.setdefault(stored_name, name)) != name:
+                raise ValueError(f"columns has {other_name!r} and {name!r}, which are one column")
+    keys = set(filter(None, part.keys))
+    hidden_columns = set(part.unique_columns)
+    if part.version_column is not None:
+        hidden_columns.add(find_column(names, "version_column", part.version_column))
+    renames = {old: new for old, new in requested_names.items() if old != new and old not in keys}
+    return replace(
+        part,
+        columns=sorted({*keys, *requested_names, *hidden_columns}),
+        hidden_columns=sorted(hidden_columns.difference(keys, requested_names)),
+        renames=part.renames | renames,
+    )
+
+
+def _filter_rows(part: Part, names: Collection[str], row_filter: RowFilter) -> list[RowGroup]:
+    """Return the row groups of `part` that have selected rows, with their masks."""
+    expression = decode_filter(row_filter)
+    stored_names = {name: find_column(names, "filter", name) for name in row_filter.columns}
+    iterate_tables = partial(_iterate_tables, part, stored_names)
+    try:
+        tables = iterate_tables()
+        if part.is_json:  # A batch in which a key is always null or an integer has another type.
+            schemas = list({table.schema for table in tables})
+            schema = pa.unify_schemas(schemas, promote_options="permissive")
+            tables = (_promote_table(table, schema) for table in iterate_tables())
+        masks = [pa.array(evaluate_filter(expression, table)) for table in prefetch_items(tables)]
+    except (pa.ArrowException, ValueError) as error:
+        text = _CAST_OPTION_PATTERN.sub("", " ".join(str(expression).split()))
+        text = text[:_MAX_DISPLAYED_FILTER_LENGTH]
+        needs_cast = part.is_delimited and isinstance(error, pa.ArrowNotImplementedError)
+        raise ValueError(
+            f"cannot apply filter={text}: {error}{_CAST_REMEDY if needs_cast else ''}"
+        ) from None
+    mask, row_groups = pa.concat_arrays(masks), []
+    starts = accumulate((group.row_count for group in part.row_groups), initial=0)
+    for group, start in zip(part.row_groups, starts, strict=False):
+        # A slice would be pickled with the whole mask.
+        group_mask = pa.concat_arrays([mask.slice(start, group.row_count)])
+        if row_count := group_mask.true_count:
+            row_groups.append(replace(group, row_count=row_count, mask=group_mask))
+    return row_groups
+
+
+def _iterate_tables(part: Part, stored_names: dict[str, str]) -> Iterator[pa.Table]:
+    """Yield the columns that a filter names, under those names."""
+    names = list(stored_names.values())
+    for batch in part.iterate_batches(part.row_groups, names or [*filter(None, part.keys)]):
+        columns = map(_build_array, stored_names, Block(part, batch).read_columns(names))
+        # The unnamed column gives the table its length if the filter is a constant.
+        yield pa.table(
+            {"": np.zeros(len(batch), bool), **dict(zip(stored_names, columns, strict=True))}
+        )
+
+
+def _build_array(name: str, values: pa.Array | list[Any]) -> pa.Array:
+    """Return `values` in a type for which pyarrow has all functions."""
+    if isinstance(values, list):
+        try:
+            return pa.array(values)
+        except (pa.ArrowException, OverflowError) as error:
+            raise ValueError(f"the values of {name!r} have no common type: {error}") from None
+    if pa.types.is_dictionary(values.type):
+        values = values.dictionary_decode()
+    plain_types = {
+        pa.string_view(): pa.string(),
+        pa.binary_view(): pa.binary(),
+        pa.float16(): pa.float32(),
+    }
+    return values.cast(plain_types.get(values.type, values.type))
+
+
+def _promote_table(table: pa.Table, schema: pa.Schema) -> pa.Table:
+    return pa.concat_tables([schema.empty_table(), table], promote_options="permissive")

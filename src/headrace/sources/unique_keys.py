@@ -1,0 +1,228 @@
+"""`unique_by`: which of the inputs that share a key a job leaves out, in bounded memory.
+
+Keys are compared by 128 bits of hashes, as ids are in a table's index.
+"""
+
+import threading
+from array import array
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from enum import IntEnum
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from headrace.digests import Digests, sum_fields
+from headrace.partitions import Partitioner
+from headrace.sources.audit import MAX_IN_PROCESS_INPUT_COUNT
+from headrace.sources.blocks import Block
+from headrace.sources.failures import translate_errors
+from headrace.sources.manifest import Manifest
+from headrace.sources.subprocesses import run_in_subprocess
+from headrace.storage.threads import prefetch_items
+from headrace.table.commit.records import Progress
+from headrace.table.index.rows import hash_ids
+from headrace.table.reading.inspection import TableSnapshot
+from headrace.table.reading.manifest_progress import read_progress
+
+_THREAD_COUNT = 3
+_SCHEMA = pa.schema(
+    {
+        "key": pa.uint64(),
+        "check": pa.uint64(),
+        "rank": pa.int8(),
+        "position": pa.uint32(),
+        "input_id": pa.string(),
+    }
+)
+
+
+class _Rank(IntEnum):
+    """The winner of a key has the lowest rank, and within that the lowest id."""
+
+    OUTPUT = 0
+    PENDING = 1
+    ERROR = 2
+    # The row repeats another one, which stands for its input.
+    REPEATED = 3
+
+
+def find_key_duplicates(
+    manifest: Manifest,
+    progress: Progress,
+    scratch_directory: Path,
+    stop: threading.Event | None = None,
+) -> BitMap:
+    """Return the positions without an output whose key belongs to another input.
+
+    A key belongs to its inputs with an output, or else to the lowest id without a current error
+    entry. If all have one, it belongs to the lowest id, so that `retry_errors` runs only that one.
+    The result depends on nothing but the manifest's rows and `progress`, so it is never stored.
+    """
+    if not manifest.has_unique_columns:
+        return BitMap()
+    find_positions = partial(_find_losers, manifest, progress, scratch_directory)
+    if manifest.input_count <= MAX_IN_PROCESS_INPUT_COUNT:
+        return find_positions()
+    return run_in_subprocess(find_positions, stop or threading.Event())
+
+
+def iterate_expected_ids(
+    manifest: Manifest, table_uri: str, scratch_directory: Path
+) -> Iterator[pa.Array]:
+    """Yield the ids that a finished job gives an outcome: with `unique_by`, one for each key."""
+    positions = BitMap(range(manifest.input_count))
+    if manifest.has_unique_columns:
+        snapshot = TableSnapshot(table_uri)
+        progress = read_progress(snapshot, manifest.iterate_versions, positions, scratch_directory)
+        # Only the next job promotes another input after the winner has failed.
+        progress = Progress(outputs=progress.outputs | progress.errors)
+        positions -= find_key_duplicates(manifest, progress, scratch_directory)
+    for start, block in manifest.iterate_blocks(keys_only=True):
+        selected = positions & BitMap(range(start, start + len(block)))
+        yield block.read_ids().take(np.frombuffer(selected.to_array(), np.uint32) - start)
+
+
+def _find_losers(manifest: Manifest, progress: Progress, scratch_directory: Path) -> BitMap:
+    ranked_positions = {
+        _Rank.ERROR: progress.errors - progress.stale,
+        _Rank.OUTPUT: progress.outputs,
+        _Rank.REPEATED: progress.duplicates,
+    }
+    batches = (
+        _build_rows(start, block, ranked_positions)
+        for start, block in manifest.iterate_unique_blocks()
+    )
+    is_loser = np.zeros(manifest.input_count, bool)
+    with closing(Partitioner(_SCHEMA, manifest.input_count, scratch_directory)) as partitioner:
+
+        def mark_losers(index: int) -> None:
+            for positions in _iterate_losers(partitioner.read_partition(index)):
+                is_loser[positions] = True
+
+        for rows in prefetch_items(batches):
+            partitioner.add_rows(rows["key"].to_numpy(), rows.columns)
+        with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+            list(pool.map(mark_losers, partitioner.finish_partitions()))
+    losers, step = BitMap(), 1 << 20
+    for start in range(0, len(is_loser), step):
+        positions = np.flatnonzero(is_loser[start : start + step]) + start
+        losers.update(array("I", positions.astype(np.uint32).tobytes()))
+    return losers - progress.outputs
+
+
+def _build_rows(start: int, block: Block, ranked_positions: dict[_Rank, BitMap]) -> pa.RecordBatch:
+    """Return a row of `_SCHEMA` for each input of `block` whose key has no null."""
+    ranks = np.full(len(block), _Rank.PENDING, np.int8)
+    block_positions = BitMap(range(start, start + len(block)))
+    for rank, positions in ranked_positions.items():
+        ranks[np.frombuffer((positions & block_positions).to_array(), np.uint32) - start] = rank
+    is_included, names = ranks != _Rank.REPEATED, block.part.unique_columns
+    keys: dict[str, Digests] = {}
+    checks: dict[str, Digests] = {}
+    with translate_errors(block.part.name):
+        for index, column in enumerate(map(_encode_keys, names, block.read_columns(names))):
+            if column.null_count:
+                is_included &= column.is_valid().to_numpy(zero_copy_only=False)
+            keys[str(index)], checks[str(index)] = hash_ids(column.fill_null(b""))
+    hashes = [sum_fields(item) if len(item) > 1 else item["0"] for item in (keys, checks)]
+    columns = [*hashes, ranks, np.arange(start, start + len(block), dtype=np.uint32)]
+    rows = pa.record_batch([*columns, block.read_ids()], schema=_SCHEMA)
+    return rows if is_included.all() else rows.filter(is_included)
+
+
+def _encode_keys(name: str, values: pa.Array | list[Any]) -> pa.Array:
+    """Return bytes as they are and other values as text, which is how a CSV file has them."""
+    if isinstance(values, list):
+        return pa.array([_encode_json_key(name, value) for value in values], pa.large_binary())
+    if pa.types.is_dictionary(values.type):
+        values = values.dictionary_decode()
+    if values.type == pa.uuid():
+        values = pa.array([value and str(value) for value in values.to_pylist()], pa.string())
+    if pa.types.is_nested(values.type):
+        raise ValueError(f"unique_by={name!r} has type {values.type}; expected single values")
+    if pa.types.is_floating(values.type):  # pandas stores a missing number as NaN.
+        values = values.cast(pa.float64())
+        values = pc.if_else(pc.is_nan(values), None, pc.add(values, 0.0))
+    is_binary = pa.types.is_fixed_size_binary(values.type) or values.type in (
+        pa.binary(),
+        pa.large_binary(),
+        pa.binary_view(),
+    )
+    return (values if is_binary else values.cast(pa.large_string())).cast(pa.large_binary())
+
+
+def _encode_json_key(name: str, value: object) -> bytes | None:
+    if value is None:
+        return None
+    if type(value) in (str, int):
+        return str(value).encode(errors="surrogatepass")
+    if isinstance(value, list | dict):
+        raise ValueError(f"unique_by={name!r} has a {type(value).__name__}; expected single values")
+    key: bytes | None = _encode_keys(name, pa.array([value]))[0].as_py()
+    return key
+
+
+def _iterate_losers(tables: Iterable[pa.Table]) -> Iterator[NDArray[np.uint32]]:
+    """Yield the positions of all rows but the first of each key, in the order of `_Rank`.
+
+    A row that repeats the winner's id is no loser, because the audit chooses among such rows.
+    """
+    winners = _SCHEMA.empty_table()
+    for table in tables:
+        rows = pa.concat_tables([winners, table]).combine_chunks()
+        keys, checks, ranks, positions = (column.to_numpy() for column in rows.columns[:-1])
+        input_ids = rows["input_id"].chunk(0)
+        order, group_numbers = _group_rows(keys, checks)
+        winner_indexes = _select_winners(order, group_numbers, ranks, input_ids)
+        has_rival = order != winner_indexes[group_numbers]
+        indexes, rival_indexes = order[has_rival], winner_indexes[group_numbers[has_rival]]
+        is_other_input = pc.not_equal(input_ids.take(indexes), input_ids.take(rival_indexes))
+        loser_indexes = indexes[is_other_input.to_numpy(zero_copy_only=False)]
+        yield positions[loser_indexes]
+        is_kept = np.ones(len(rows), bool)
+        is_kept[loser_indexes] = False
+        winners = rows.filter(is_kept)
+
+
+def _group_rows(keys: Digests, checks: Digests) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the row indexes in the order of their keys, and the number of the key of each."""
+    order = keys.argsort()
+    is_new_key, is_new_check = (np.diff(item[order]) != 0 for item in (keys, checks))
+    if (is_new_check & ~is_new_key).any():
+        order = np.lexsort([checks, keys])
+        is_new_check = np.diff(checks[order]) != 0
+    return order, np.concatenate([[0], (is_new_key | is_new_check).cumsum()])
+
+
+def _select_winners(
+    indexes: NDArray[np.intp],
+    group_numbers: NDArray[np.intp],
+    ranks: NDArray[np.int8],
+    input_ids: pa.Array,
+) -> NDArray[np.intp]:
+    """Return the best row of each group, by comparing neighbors. Sorting the ids is slower."""
+    winner_indexes, parity = np.empty(group_numbers[-1] + 1, np.intp), 0
+    while len(indexes):
+        has_next = np.append(group_numbers[1:] == group_numbers[:-1], False)
+        is_remaining = has_next | np.roll(has_next, 1)
+        winner_indexes[group_numbers[~is_remaining]] = indexes[~is_remaining]
+        pairs = 2 * np.flatnonzero(has_next[parity::2]) + parity
+        left, right = indexes[pairs], indexes[pairs + 1]
+        has_lower_id = pc.less(input_ids.take(right), input_ids.take(left))
+        is_right_better = np.where(
+            ranks[left] == ranks[right],
+            has_lower_id.to_numpy(zero_copy_only=False),
+            ranks[right] < ranks[left],
+        )
+        is_remaining[pairs + ~is_right_better] = False
+        indexes, group_numbers = indexes[is_remaining], group_numbers[is_remaining]
+        parity ^= 1
+    return winner_indexes

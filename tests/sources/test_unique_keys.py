@@ -1,0 +1,116 @@
+import json
+import random
+import uuid
+from collections import defaultdict
+from contextlib import closing
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyroaring import BitMap
+
+import headrace as hr
+from headrace.errors import ManifestError
+from headrace.sources.manifest import open_manifest
+from headrace.sources.unique_keys import find_key_duplicates
+from headrace.table.commit.records import Progress
+from headrace.table.index.rows import hash_ids
+
+
+def find_losers(path, unique_by="key", progress=None):
+    source = hr.read_manifest(path, id_column="id", unique_by=unique_by).source
+    with closing(open_manifest(source, path.parent)) as manifest:
+        return list(find_key_duplicates(manifest, progress or Progress(), path.parent))
+
+
+def write_keys(directory, **columns):
+    table = pa.table(columns)
+    if "id" not in columns:
+        table = table.append_column("id", pa.array(range(len(table))))
+    pq.write_table(table, directory / "inputs.parquet", row_group_size=50)
+    return directory / "inputs.parquet"
+
+
+@pytest.mark.parametrize("mode", ["memory", "spilled", "colliding", "subprocess"])
+@pytest.mark.parametrize("key_count", [1, 40, 400])
+def test_losers_equal_those_of_the_rule(tmp_path, monkeypatch, mode, key_count):
+    if mode == "spilled":
+        monkeypatch.setattr("headrace.partitions.BUFFER_BYTES", 1000)
+    elif mode == "colliding":
+        monkeypatch.setattr(
+            "headrace.sources.unique_keys.hash_ids",
+            lambda keys: (np.zeros(len(keys), np.uint64), hash_ids(keys)[1]),
+        )
+    elif mode == "subprocess":
+        monkeypatch.setattr("headrace.sources.unique_keys.MAX_IN_PROCESS_INPUT_COUNT", 0)
+    generator, positions = random.Random(key_count), range(600)
+    input_ids = generator.sample(range(2000), len(positions))
+    keys = [generator.choice([None, *range(key_count)]) for _ in positions]
+    finished = generator.sample(positions, 300)
+    outputs, errors = BitMap(finished[: key_count // 8]), BitMap(finished[100:])
+    stale = BitMap(finished[::5]) & (outputs | errors)
+    groups = defaultdict(list)
+    for position in positions:
+        groups[keys[position]].append(position)
+    expected_losers = []
+    for group in (group for key, group in groups.items() if key is not None):
+        candidates = [item for item in group if item not in errors - stale] or group
+        winner = min(candidates, key=lambda item: str(input_ids[item]))
+        expected_losers += BitMap(group) - (outputs & BitMap(group) or BitMap([winner]))
+
+    path = write_keys(tmp_path, id=input_ids, key=keys)
+
+    progress = Progress(outputs=outputs, errors=errors, stale=stale)
+    assert find_losers(path, progress=progress) == sorted(expected_losers)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        pa.array(["a", "a", None, None, "b"]).dictionary_encode(),
+        pa.array(["", "", None, None, "b"], pa.string_view()),
+        pa.array([b"\xff", b"\xff", None, None, b"b"], pa.binary(1)),
+        pa.array([0.0, -0.0, np.nan, np.nan, None]),
+        pa.array([key and uuid.UUID(int=key).bytes for key in (1, 1, None, None, 2)], pa.uuid()),
+        pa.array([1, 1, None, None, 2], pa.timestamp("ns")),
+    ],
+)
+def test_equal_keys_of_any_type_are_duplicates_and_nulls_are_not(tmp_path, keys):
+    assert find_losers(write_keys(tmp_path, key=keys)) == [1]
+
+
+def test_keys_are_equal_across_formats_and_empty_cells_are_null(tmp_path):
+    (directory := tmp_path / "files").mkdir()
+    write_keys(directory, id=["a"], key=[7])
+    (directory / "b.csv").write_text("id,Key\nb,7\nc,\nd,\n")
+    rows = [{"id": "e", "key": 7}, {"id": "f"}, {"id": "g", "key": None}]
+    (directory / "c.jsonl").write_text("\n".join(map(json.dumps, rows)))
+
+    assert find_losers(directory / "{inputs.parquet,b.csv,c.jsonl}") == [1, 4]
+
+
+def test_key_of_several_columns_is_null_if_one_is(tmp_path):
+    path = write_keys(tmp_path, a=["x", "y", "x", "x", "x"], b=["y", "x", "y", None, None])
+
+    assert find_losers(path, ["a", "b"]) == [2]
+
+
+def test_repeated_row_does_not_compete_with_itself(tmp_path):
+    path = write_keys(tmp_path, id=["a", "a", "b"], key=[1, 1, 1])
+
+    assert find_losers(path) == [2]
+    assert find_losers(path, progress=Progress(errors=BitMap([0]), duplicates=BitMap([1]))) == [0]
+
+
+def test_nested_key_is_refused(tmp_path):
+    with pytest.raises(ManifestError, match="unique_by='key' has type list"):
+        find_losers(write_keys(tmp_path, key=[[1]]))
+
+
+def test_take_skips_duplicates(tmp_path):
+    path = write_keys(tmp_path, id=[9, 10, 11], key=[1, 1, 2])
+
+    rows = hr.read_manifest(path, id_column="id", unique_by="key").take(5)
+
+    assert [row["id"] for row in rows] == [10, 11]
