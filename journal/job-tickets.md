@@ -43,7 +43,8 @@ Replay and the comparison of files need workers, so they come after the fence.
 | **The log has a second ticket, `minTicket`, which only a committed outcome, a final commit or a deletion raises** | **Chosen.** The fenced job waits until the later one commits or ends, which are both facts in the store |
 
 The wait ends after 10 minutes, for a later job whose coordinator was killed. That timeout can only fail a job. The fenced job releases its workers meanwhile,
-and repeats its uncommitted work. If the refused job had another manifest, the resumed job counts its earlier outputs as skipped.
+and repeats its uncommitted work. The refused job may have committed its manifest, which reset the totals of the last job: a job with `limit=150` then processed 188 inputs.
+So the summary keeps the totals of the previous job too. A local cluster ends its jobs when it stops, because an interrupted run otherwise cost the fenced job the whole timeout.
 
 This also made it unnecessary to audit a large manifest before the fence.
 
@@ -63,7 +64,7 @@ Most of the requests read the entries of the log.
 ## Wrong guesses
 
 - Tickets were expected to remove hundreds of lines. The queue lost 70 and the clocks went, but the search, the end of a failed job, the wait for a later job
-  and the check for saved jobs without a ticket took as many. Markers stay, because workers find the table's storage by job id. The fence of a cancellation
+  and the check for saved jobs without a ticket took more. Markers stay, because workers find the table's storage by job id. The fence of a cancellation
   stays, because two coordinators of one job have the same ticket.
 - The search for a ticket looked like the only cost that grows. Opening the table listed all markers and results, and had done so before.
 - A submission that timed out was at first forgotten. Its read of the manifest cannot be interrupted, and that outage was then reported to every other job.

@@ -229,6 +229,20 @@ def test_job_continues_only_after_a_later_one_that_ends_without_a_commit(
     assert_current(tmp_path, NEW if has_later_commit else OLD)
 
 
+def test_job_keeps_its_totals_and_its_limit_across_later_jobs_without_an_outcome(tmp_path):
+    versions, job = dict.fromkeys("abcd", TWO_ROWS), submit_job(tmp_path)
+    with closing(TableRun(tmp_path, versions, limit=3, **job)) as run:
+        run.commit_inputs(2)
+    for job_id in "yz":
+        TableRun(tmp_path, {job_id: TWO_ROWS}, **submit_job(tmp_path, job_id)).close()
+        write_end(TableStore(str(tmp_path)), job_id)
+
+    snapshot = run_job(tmp_path, versions, limit=3, **job)
+
+    assert (snapshot.committed_count, snapshot.row_count) == (2, 4)
+    assert_current(tmp_path, dict.fromkeys("abc", TWO_ROWS))
+
+
 def test_job_does_not_wait_for_ever_for_a_later_one(tmp_path, monkeypatch):
     submit_job(tmp_path, "job")
     TableRun(tmp_path, NEW, **submit_job(tmp_path)).close()

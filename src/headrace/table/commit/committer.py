@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from copy import copy
 from functools import partial
 from itertools import chain as chain_iterables
 from itertools import repeat
@@ -220,7 +221,7 @@ class TableCommitter:
 
     @property
     def job_totals(self) -> Totals:
-        """What this job has committed, across restarts, since another job last committed."""
+        """What this job has committed, across restarts and refused later jobs."""
         return self._job_summary.job_totals
 
     @property
@@ -411,7 +412,8 @@ class TableCommitter:
 
     @property
     def _job_summary(self) -> Summary:
-        return self._summary if self._summary.job_id == self._job_id else Summary()
+        (summary := copy(self._summary)).set_job(self._job_id)
+        return summary
 
     @property
     def _stored_schema(self) -> str | None:

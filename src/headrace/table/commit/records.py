@@ -121,6 +121,8 @@ class Summary(Struct, kw_only=True):
     job_totals: Totals = Totals()
     job_errors: BitMap = field(default_factory=BitMap)
     job_changed_count: int = 0
+    # The id, totals and changed count of the last earlier job with outcomes, which may continue.
+    previous_job: tuple[str | None, Totals, int] = (None, Totals(), 0)
     # The epoch of the last final commit. No later commit adds a file of this or an earlier epoch.
     final_epoch: int = 0
     # The value of `final_epoch` when the job began. The job collects the orphans of later epochs.
@@ -129,6 +131,16 @@ class Summary(Struct, kw_only=True):
     archive_ids: list[int] = []
     # The object with the stored inputs. 0 stands for the `replay.json` of earlier releases.
     stored_inputs_id: int = 0
+
+    def set_job(self, job_id: str) -> None:
+        """Make the fields of the last job describe `job_id`."""
+        if job_id == self.job_id:
+            return
+        counts = self.previous_job[1:] if self.previous_job[0] == job_id else (Totals(), 0)
+        if self.job_totals != Totals():
+            self.previous_job = (self.job_id, self.job_totals, self.job_changed_count)
+        self.job_id, self.job_errors, self.collected_epoch = job_id, BitMap(), self.final_epoch
+        self.job_totals, self.job_changed_count = counts
 
     def list_current_revisions(self) -> list[int]:
         """Return `revision` and those that it has kept. Outcomes of any other one are stale."""
@@ -186,9 +198,7 @@ def get_record_epoch(record_id: int) -> int:
 
 def apply_change(summary: Summary, record_id: int, change: Change) -> None:
     """Update `summary` in place. Commits and recovery both use this function."""
-    if change.job_id != summary.job_id:
-        summary.job_id, summary.job_totals, summary.job_errors = change.job_id, Totals(), BitMap()
-        summary.collected_epoch, summary.job_changed_count = summary.final_epoch, 0
+    summary.set_job(change.job_id)
     if change.manifest:
         previous, progress = summary.progress, change.manifest.progress.copy()
         # An upgrade can change the fingerprint of a manifest whose positions stay the same.
