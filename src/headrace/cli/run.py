@@ -11,6 +11,7 @@ from typing import Any, get_args
 import click
 
 from headrace.cli import options
+from headrace.cli.dry_run import print_dry_run
 from headrace.cli.pipeline_file import (
     LoadedPipeline,
     PipelineCommand,
@@ -69,6 +70,9 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
     help="Submit to this coordinator instead of starting a local cluster.",
 )
 @click.option("--detach", is_flag=True, help="Print the job id and exit. Needs --address.")
+@click.option(
+    "--dry-run", is_flag=True, help="Only count the inputs, and check whether the job is refused."
+)
 @click.option("--limit", type=click.IntRange(min=1), help="Process at most this many inputs.")
 @click.option(
     "--on-change",
@@ -94,6 +98,7 @@ def run_pipeline(
     script_arguments: tuple[str, ...],
     address: str | None,
     detach: bool,
+    dry_run: bool,
     limit: int | None,
     on_change: OnChange | None,
     priority: int | None,
@@ -127,6 +132,9 @@ def run_pipeline(
             "limit": limit or file_options.get("limit"),
             "retry_errors": retry_errors or file_options.get("retry_errors", False),
         }
+        if dry_run:
+            print_dry_run(pipeline.build_job_spec(**job_options, include_modules=bool(address)))
+            return
         if not address:
             run_locally = partial(pipeline.run, **file_options | cluster_options | job_options)
             with explain_interruption(RESUME_MESSAGE):

@@ -64,7 +64,10 @@ _ENTRY_TYPE = np.dtype([(name, "<u8") for name in _Entry._fields])
 class FileStamps:
     """The stamps in the table at `table_uri`. Without a table, versions stay as they are."""
 
-    def __init__(self, table_uri: str | None, on_change: OnChange = "error") -> None:
+    def __init__(
+        self, table_uri: str | None, on_change: OnChange = "error", *, is_read_only: bool = False
+    ) -> None:
+        self._is_read_only = is_read_only
         self._store = TableStore(table_uri) if table_uri else None
         self._on_change = on_change
         self._entries = np.empty(0, _ENTRY_TYPE)
@@ -106,10 +109,11 @@ class FileStamps:
         if stored_entry:
             suffix = _compute_stamp(status) if is_changed else stored_entry.suffix
             entry = entry._replace(suffix=suffix)
-        if not entry.digest:
-            entry = self._add_digest(uri, status, entry)
-        if entry != stored_entry:
-            self._changed_fields.extend(entry)
+        if not self._is_read_only:
+            if not entry.digest:
+                entry = self._add_digest(uri, status, entry)
+            if entry != stored_entry:
+                self._changed_fields.extend(entry)
         return f"{version}-{entry.suffix:x}" if entry.suffix else version
 
     def save_entries(self) -> None:

@@ -8,7 +8,6 @@ from typing import assert_never
 
 import pyarrow as pa
 
-from headrace.protocol.messages.job import OnChange
 from headrace.protocol.messages.source import (
     DeltaSource,
     FileSource,
@@ -44,12 +43,11 @@ def load_parts(
     source: SourceSpec,
     spool: Spool,
     table_uri: str | None,
-    on_change: OnChange,
+    stamps: FileStamps,
     *,
     is_read_only: bool,
 ) -> list[Part]:
     """Return the parts of `source` in position order, using `spool` for copies and conversions."""
-    stamps = FileStamps(None if is_read_only else table_uri, on_change)
     match source:
         case ManifestSource():
             return _select_inputs(load_manifest_files(source, spool), source.selection)

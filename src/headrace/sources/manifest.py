@@ -21,6 +21,7 @@ from headrace.errors import ManifestError
 from headrace.protocol.messages.job import InputRecord, OnChange
 from headrace.protocol.messages.source import ItemSource, SourceSpec
 from headrace.sources.blocks import Block
+from headrace.sources.file_stamps import FileStamps
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part
 from headrace.sources.spool import Spool
@@ -50,6 +51,7 @@ def open_manifest(
     *,
     on_change: OnChange = "error",
     is_read_only: bool = False,
+    needs_versions: bool = False,
 ) -> "Manifest":
     """List, validate and count the inputs of `source`, or raise `ManifestError`.
 
@@ -57,16 +59,20 @@ def open_manifest(
         table_uri: The job's table. It stores the stamps of local files, and may have
             inputs under the ids of other URLs.
         on_change: Decides whether many local files that have only a new stamp are changed.
-        is_read_only: Take only ids from the table. The versions of local files then lack suffixes.
+        is_read_only: Write nothing to the table.
+        needs_versions: With `is_read_only`, still compare local files with the table's stamps.
+            Otherwise their versions lack suffixes.
     """
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
         cleanup.callback(spool.close)
         url_ids = UrlIds(table_uri)
+        stamps_uri = table_uri if needs_versions or not is_read_only else None
+        stamps = FileStamps(stamps_uri, on_change, is_read_only=is_read_only)
         has_uri_ids = isinstance(source, ItemSource) and source.has_uri_ids
         parts = [
             replace(part, url_ids=url_ids) if has_uri_ids or not part.keys.id else part
-            for part in load_parts(source, spool, table_uri, on_change, is_read_only=is_read_only)
+            for part in load_parts(source, spool, table_uri, stamps, is_read_only=is_read_only)
         ]
         manifest = Manifest(parts, spool)
         cleanup.pop_all()

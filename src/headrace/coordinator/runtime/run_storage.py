@@ -18,6 +18,7 @@ from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.replay.job_replay import needs_replay
 from headrace.coordinator.runtime.replay_inputs import ReplayInputs
+from headrace.coordinator.runtime.source_tables import check_other_table, check_withdrawn_ids
 from headrace.errors import TableError
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.job import InputRecord, JobSpec
@@ -27,13 +28,13 @@ from headrace.protocol.truncation import OMITTED_URI
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
 from headrace.sources.unique_keys import find_key_duplicates
-from headrace.storage.uri import redact_input_id, redact_text, redact_uri
+from headrace.storage.uri import redact_text, redact_uri
 from headrace.table.commit.committer import Progress, TableCommitter
 from headrace.table.commit.job_marker import write_marker
 from headrace.table.commit.job_order import build_marker
 from headrace.table.commit.manifest_join import ManifestBatch
 from headrace.table.commit.pipelines import PipelineFingerprint, build_replay_refusal
-from headrace.table.commit.preparation import PreparedTable, TablePrefetch
+from headrace.table.commit.preparation import TablePrefetch
 from headrace.table.maintenance.rewrite_pools import RewritePool
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
@@ -67,7 +68,7 @@ class RunStorage:
                 self._duplicates: BitMap | None = None
                 if self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT:
                     self._find_duplicates()  # A job that this refuses fences no other.
-                _check_other_table(spec, table := prefetch.take_table())
+                check_other_table(spec, table := prefetch.take_table())
             self.store = table.store
             if admission:
                 marker = build_marker(table.log, admission, is_tentative=True)
@@ -232,14 +233,7 @@ class RunStorage:
         if not (isinstance(source, ResultSource) and self.committer.has_outcomes):
             return []
         input_ids = self.committer.list_other_inputs(self.manifest.iterate_versions())
-        unknown_ids = set(input_ids).difference(self.manifest.withdrawn_ids)
-        if unknown_ids and self._spec.on_change != "reprocess":
-            raise TableError(
-                f"the table has {len(unknown_ids):,} inputs that {redact_text(source.uri)} has "
-                f"never had, such as {redact_input_id(min(unknown_ids))!r}, so that is another "
-                'source table or was created again. Pass on_change="reprocess" (--on-change '
-                "reprocess) to delete their outcomes, or write to a new table."
-            )
+        check_withdrawn_ids(self._spec, self.manifest, input_ids)
         return input_ids
 
     def _check_outcomes(self) -> None:
@@ -270,14 +264,3 @@ class RunStorage:
     def _identify_input(self, entry: ErrorEntry) -> ErrorEntry:
         [record] = self.manifest.read_inputs(BitMap([entry.position]))
         return replace(entry, input_id=record.input_id, uri=redact_uri(record.uri))
-
-
-def _check_other_table(spec: JobSpec, table: PreparedTable) -> None:
-    """Refuse to replace the rows that the job reads, under whichever URI."""
-    snapshot = spec.source.snapshot if isinstance(spec.source, ResultSource) else None
-    if snapshot and (metadata := table.log.state.metadata) and metadata.id == snapshot.table_id:
-        table.delete_probe()
-        raise TableError(
-            f"{table.store.display_uri} is the table that the pipeline reads, or a copy of it; "
-            "write to another table"
-        )

@@ -48,7 +48,6 @@ from headrace.table.commit.records import (
     pack_versions,
 )
 from headrace.table.delta.actions import HAS_SCHEMA_PROPERTY
-from headrace.table.delta.constraints import check_constraints
 from headrace.table.delta.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.delta.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
 from headrace.table.delta.table_store import delete_garbage
@@ -65,7 +64,7 @@ if TYPE_CHECKING:
     from headrace.table.commit.manifest_join import ManifestBatch
     from headrace.table.replay.samples import ReplaySample
 
-__all__ = ["Progress", "TableCommitter", "Totals"]
+__all__ = ["Progress", "TableCommitter", "Totals", "check_pipeline"]
 
 # Format version 1 stored its pipeline here.
 _PIPELINE_PROPERTY = "headrace.pipeline"
@@ -99,16 +98,9 @@ class TableCommitter:
             FencedError: The job has opened the table before, and another writer has since.
             TableError: The table cannot accept this job's output.
         """
-
-        def check_chain(chain: RecordChain) -> None:
-            _select_revision(prepared.log, pipeline, on_change, chain)
-            may_retype = on_change == "reprocess"
-            _declare_schema(prepared.log, chain, declared_schema, may_retype=may_retype)
-
+        check_chain = partial(check_pipeline, prepared.log, pipeline, on_change, declared_schema)
         try:
-            for log in (prepared.log, prepared.error_table.log):
-                if log.state.metadata:
-                    check_constraints(log)
+            prepared.check_constraints()
             table = OwnedTable(
                 prepared,
                 "START JOB",
@@ -594,6 +586,19 @@ class TableCommitter:
             # This read fails if the listing was of a new table at the same URI.
             chain.read_record(chain.head_id)
             store.delete(sorted(orphans))
+
+
+def check_pipeline(
+    log: DeltaLog,
+    pipeline: PipelineFingerprint,
+    on_change: OnChange,
+    declared_schema: str | None,
+    chain: RecordChain,
+) -> list[int]:
+    """Return the revisions whose outcomes are current for a job, or raise `TableError`."""
+    pipelines, revision = _select_revision(log, pipeline, on_change, chain)
+    _declare_schema(log, chain, declared_schema, may_retype=on_change == "reprocess")
+    return Summary(pipelines=pipelines, revision=revision).list_current_revisions()
 
 
 def _select_revision(

@@ -8,6 +8,7 @@ from functools import partial
 from headrace.errors import TableError
 from headrace.storage.uri import is_object_store
 from headrace.table.commit.error_table import ErrorTable
+from headrace.table.delta.constraints import check_constraints
 from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY
 from headrace.table.delta.probe import probe_put_if_absent
@@ -20,7 +21,8 @@ MAX_PREFETCH_AGE_S = 1.0
 class PreparedTable:
     """A table whose logs are loaded and valid, in a store that has an atomic put-if-absent.
 
-    Pass it to `OwnedTable` without delay, or else call `delete_probe`.
+    Pass it to `OwnedTable` without delay, or else call `delete_probe`. If `is_read_only`, the store
+    is not probed, and no owner may use the table.
 
     Raises:
         TableError: Headrace cannot write to the table or its store.
@@ -33,6 +35,7 @@ class PreparedTable:
         *,
         timeout_s: float | None = None,
         must_exist: bool = False,
+        is_read_only: bool = False,
     ) -> None:
         self.store = TableStore(table_uri, stop=stop, timeout_s=timeout_s)
         self.log = DeltaLog(self.store)
@@ -44,11 +47,18 @@ class PreparedTable:
                 log.get_metadata()
         if self.log.state.version < 0:
             self._check_no_remains()
-        self._probe_path = probe_put_if_absent(self.store)
+        self._probe_path = None if is_read_only else probe_put_if_absent(self.store)
         self.prepared_time_s = time.monotonic()
 
     def delete_probe(self) -> None:
-        delete_garbage([lambda: self.store.delete([self._probe_path])])
+        if path := self._probe_path:
+            delete_garbage([lambda: self.store.delete([path])])
+
+    def check_constraints(self) -> None:
+        """Raise `TableError` if new rows or error entries must satisfy a constraint."""
+        for log in (self.log, self.error_table.log):
+            if log.state.metadata:
+                check_constraints(log)
 
     def _check_no_remains(self) -> None:
         """Refuse to create a table whose orphan collection would delete an earlier one's files."""
