@@ -95,6 +95,27 @@ def test_changed_file_follows_on_change(run_job, weights_path, build):
     assert run_inputs(6, volatile_files=[weights_path.parent / "w*"]) == 1
 
 
+def test_reprocess_starts_again_if_a_late_input_opens_a_changed_file(
+    run_job, tmp_path, weights_path
+):
+    def scale_row(row):
+        time.sleep(0.02)
+        return {"scale": int(weights_path.read_text()) if row["is_rare"] else 0}
+
+    def run_inputs(indexes, **options):
+        items = [{"input_id": str(index), "is_rare": index % 400 == 0} for index in indexes]
+        return run_job(hr.from_items(items).map(scale_row, max_concurrency=1), **options)
+
+    run_inputs([0, 400])
+    weights_path.write_text("2")
+    run_inputs([1], on_change="keep")
+    status = run_inputs([*range(1, 200), 800], on_change="reprocess")
+
+    assert (status.committed_count, status.skipped_count, status.remaining_count) == (200, 0, 0)
+    assert run_inputs([0, 400, 800]).changed_count == 2
+    assert hr.read_outputs(tmp_path / "table", ["0", "400", "800"])["scale"].to_pylist() == [2] * 3
+
+
 def test_replay_of_a_renamed_stage_needs_equal_files(run_job, weights_path):
     stage = build_model(weights_path.read_text)
     run_job(hr.from_items(range(2)).map(stage))
@@ -266,7 +287,7 @@ def test_download_into_a_temporary_directory_is_observed(run_job, weights_path, 
         for count in (1, 2):
             assert run_job(hr.from_items(range(count)).map(stage)).committed_count == 1
         weights_path.write_text("2")
-        with expect_refusal("model.pt"):
+        with pytest.raises(hr.JobFailedError, match=r"volatile_files=\['/\*\*/model.pt'\]"):
             run_job(hr.from_items(range(3)).map(stage))
 
 
@@ -297,6 +318,18 @@ def test_sidecar_file_may_change_with_its_input(run_job, tmp_path, is_batched):
     assert run_inputs(versions).changed_count == MAX_INPUT_FILE_COUNT
     table = deltalake.DeltaTable(tmp_path / "table").to_pyarrow_dataset().to_table()
     assert set(table["caption"].to_pylist()) == {f"{name} {v}" for name, v in versions.items()}
+
+
+def test_file_that_several_rows_name_is_observed(run_job, weights_path):
+    def run_inputs(count):
+        items = [{"input_id": str(index), "path": str(weights_path)} for index in range(count)]
+        run_job(hr.from_items(items).map(lambda row: {"size": len(Path(row["path"]).read_text())}))
+
+    run_inputs(9)
+    weights_path.write_text("2")
+
+    with expect_refusal("weights"):
+        run_inputs(10)
 
 
 def test_shared_file_is_recorded_after_many_sidecar_files(run_job, tmp_path, weights_path):

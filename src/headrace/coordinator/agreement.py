@@ -4,6 +4,7 @@ No row is computed from an observation before it is accepted, and an accepted on
 rest of the job. See journal/observed-files.md.
 """
 
+import os
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -256,7 +257,9 @@ class Agreement:
         if self._spec.on_change == "reprocess":
             self.change = self.change or difference
         else:
-            self.fault = self.fault or str(build_file_refusal(difference, path))
+            self.fault = self.fault or str(
+                build_file_refusal(difference, _select_name(path, observation, recorded))
+            )
 
     def _remove_volatile_files(self, observation: Observation) -> Observation:
         patterns = self._spec.stages[observation.stage_index].volatile_files
@@ -272,16 +275,18 @@ class Agreement:
                 "version on all workers, and restart this one"
             )
         path = find_changed_file(observation.files, accepted.files) or observation.name
+        remedy = describe_volatile_remedy(_select_name(path, observation, accepted))
         return (
             f"the file {path}, which stage {stage_name!r} reads, differs on this worker from the "
             "one that the job uses, or has changed during the job. Give all workers the same file "
-            f"and restart this one. If it may differ, {describe_volatile_remedy(path)}"
+            f"and restart this one. If it may differ, {remedy}"
         )
 
     def _describe_groups(self, ballot: _Ballot) -> str:
         first, second = (group.observation for group in (*ballot.groups, *ballot.groups)[:2])
         path = find_changed_file(first.files, second.files) or ballot.proposal.name
-        subject, remedy = f"the file {path}", f"file, or {describe_volatile_remedy(path)}"
+        subject = f"the file {path}"
+        remedy = f"file, or {describe_volatile_remedy(_select_name(path, first, second))}"
         if first.kind == "library":
             subject, remedy = f"the version of {first.name}", "version"
         texts = []
@@ -324,11 +329,10 @@ def _get_quota(observation: Observation) -> tuple[int, str, int]:
 
 
 def _narrow_readers(observation: Observation, other: Observation) -> Observation:
-    if other.readers is None or observation.readers is None:
-        return replace(
-            observation, readers=observation.readers if other.readers is None else other.readers
-        )
-    return replace(observation, readers=observation.readers & other.readers)
+    if other.readers is None:
+        return observation
+    readers = other.readers if observation.readers is None else observation.readers & other.readers
+    return replace(observation, readers=readers)
 
 
 def _require_files(observation: Observation, recorded: Observation) -> Observation:
@@ -336,6 +340,12 @@ def _require_files(observation: Observation, recorded: Observation) -> Observati
     digests = {file.digest for file in recorded.files if file.role == "required"}
     files = [replace(f, role="required") if f.digest in digests else f for f in observation.files]
     return replace(observation, files=tuple(files))
+
+
+def _select_name(path: str, *observations: Observation) -> str:
+    """Return only the file name of a download, whose directory may be temporary."""
+    roles = {file.role for item in observations for file in item.files if file.path == path}
+    return os.path.basename(path) if "download" in roles else path
 
 
 def _describe_value(observation: Observation, other: Observation) -> str:

@@ -18,8 +18,8 @@ class ImportObserver:
 
     def __init__(self, module_directory: str) -> None:
         self._module_directory = module_directory
-        # Every executor has numpy already, so the import of a stage would not show.
-        self._seen_names = sys.modules.keys() - {"numpy"}
+        # Every executor has these already, so the import of a stage would not show.
+        self._seen_names = sys.modules.keys() - {"headrace", "numpy"}
         self._module_count = 0
 
     def take_reports(self) -> list[ModulesImported]:
@@ -101,7 +101,9 @@ def report_opens(status: StatusCell, send_message: Callable[[FileOpened], None])
             return
         if isinstance(path, int) or os.getpid() != pid:
             return
-        if flags & UNOBSERVED_FLAGS != UNOBSERVED_FLAGS:
+        # A signal handler reads /proc, perhaps while this thread is sending a message.
+        is_virtual = os.fsdecode(path).startswith("/proc/")
+        if not is_virtual and flags & UNOBSERVED_FLAGS != UNOBSERVED_FLAGS:
             current = status.read_status()
             directory = b"" if os.path.isabs(path) else os.getcwdb()
             send_message(

@@ -4,6 +4,8 @@ import functools
 import hashlib
 from pathlib import Path
 
+_PACKAGE_PATH = Path(__file__).parents[1]
+
 
 def compute_source_digest(root: Path) -> str:
     """Return a digest of the module at `root`, or of the modules in that directory."""
@@ -14,7 +16,18 @@ def compute_source_digest(root: Path) -> str:
     return digest.hexdigest()[:12]
 
 
+def read_installed_release() -> str:
+    """Return the digest of the Headrace source that a new import would load."""
+    status = (_PACKAGE_PATH / "__init__.py").stat()  # An installer replaces every file.
+    return _compute_release(status.st_ino, status.st_ctime_ns)
+
+
 @functools.cache
 def get_release() -> str:
-    """Return the digest of the Headrace source. Servers call it first when they start."""
-    return compute_source_digest(Path(__file__).parents[1])
+    """Return the release that this process runs. Servers call it first when they start."""
+    return read_installed_release()
+
+
+@functools.cache
+def _compute_release(_inode: int, _changed_ns: int) -> str:
+    return compute_source_digest(_PACKAGE_PATH)

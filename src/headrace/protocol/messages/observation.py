@@ -51,7 +51,8 @@ class Observation(Struct, frozen=True, omit_defaults=True):
         return self.stage_index, self.kind, self.identifier
 
     def agrees_with(self, other: "Observation") -> bool:
-        return self.value == other.value and find_changed_file(self.files, other.files) is None
+        has_same_files = self.files == other.files or not find_changed_file(self.files, other.files)
+        return has_same_files and self.value == other.value
 
 
 def get_file_limit(observation: Observation) -> int:

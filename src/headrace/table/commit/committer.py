@@ -444,6 +444,10 @@ class TableCommitter:
             pipelines=[*pipelines, self._pipeline],
             revision=len(pipelines),
             is_progress_outdated=True,
+            # A changed file may show only after commits, whose inputs the job then runs again.
+            job_totals=Totals(),
+            job_errors=BitMap(),
+            job_changed_count=0,
         )
 
     def _adopt_pipeline(self, observations: list[Observation]) -> None:

@@ -25,14 +25,15 @@ from headrace.worker.observation.run_observer import RunObserver, describe_file,
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
 _BYTECODE_PATTERN = re.compile(rb"__pycache__/([^/.]+)\.[^/]+\.pyc$")
-# Libraries generate such files for a compiler, with content that depends on the machine.
-_CODE_SUFFIXES = (".c", ".cpp", ".cu", ".h", ".hpp", ".i", ".o", ".py", ".s")
+# Such files are generated for a compiler or by a local server, and differ between executors.
+_SCRATCH_SUFFIXES = (".c", ".cpp", ".cu", ".h", ".hpp", ".i", ".o", ".py", ".s", ".log", ".pid")
 
 
 class RunningInput(NamedTuple):
     input_id: str
-    # Empty unless this worker holds the input's lease.
+    # Its URI and pickled source row are empty unless this worker holds its lease.
     uri: str
+    row: bytes
     is_control: bool
 
 
@@ -188,7 +189,9 @@ class ExecutorObserver:
         if self._run.is_written_in_run(loaded.stamp):
             keys = [(offset, os.path.normpath(loaded.path)) for offset in self._user_offsets]
             is_computed = not uses_network and any(key in self._written_files for key in keys)
-            is_scratch = is_computed or loaded.is_writable or loaded.path.endswith(_CODE_SUFFIXES)
+            is_scratch = (
+                is_computed or loaded.is_writable or loaded.path.endswith(_SCRATCH_SUFFIXES)
+            )
             return "optional" if is_scratch else "download"
         if await self._read_stamp(loaded.path) == loaded.stamp:
             return "required"
@@ -214,9 +217,12 @@ class ExecutorObserver:
     async def _check_call_file(self, file: OpenedFile, inputs: list[RunningInput]) -> None:
         observation = describe_file(self._first_index + file.stage_offset, file.name)
         observation = replace(observation, readers=_compute_checksums(inputs))
-        if not self._run.can_record(observation):
+        # A file that the source row names is that input's data, until another input reads it too.
+        is_new = self._run.get_known_value(observation.key) is None
+        is_input_data = is_new and any(os.fsencode(file.path) in item.row for item in inputs)
+        if is_input_data or not self._run.can_record(observation):
             observation = self._run.narrow_readers(observation)
-            if not self._run.can_record(observation):
+            if observation.readers or not self._run.can_record(observation):
                 return
         if not (digest := await self._read_digest(file.path, observation)):
             return

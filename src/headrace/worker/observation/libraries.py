@@ -9,7 +9,7 @@ from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 from typing import NamedTuple
 
-from headrace.protocol.release import compute_source_digest
+from headrace.protocol.release import compute_source_digest, read_installed_release
 
 # The local part of a version, such as "+cpu" or "+cu126", names a build of the same source.
 _METADATA_PATTERN = re.compile(r"([^-]+)-([^-+]+)(\+[^-]*)?(-.*)?\.(dist|egg)-info")
@@ -58,6 +58,8 @@ class _Directory:
 
 def find_library(module_name: str) -> Library | None:
     """Return the module's distribution or, if it has none, the digest of its source."""
+    if module_name == "headrace":  # It may have been upgraded under the running worker.
+        return Library(module_name, f"source {read_installed_release()}")
     relative_path = module_name.replace(".", "/")
     for directory in _list_directories():
         with suppress(OSError):

@@ -74,7 +74,7 @@ class RunObserver:
         # The observations for which executors wait, by the identity of their lists.
         self._pending: dict[int, list[Observation]] = {}
         self._volatile_files: dict[ObservationKey, Observation] = {}
-        # The readers of the files for which the table has no room.
+        # The readers of recent files that the table does not record.
         self._recent_readers: OrderedDict[ObservationKey, frozenset[int]] = OrderedDict()
         # By stage index: how many executors have yet to report their construction.
         self._construction_counts: Counter[int] = Counter()
@@ -100,7 +100,7 @@ class RunObserver:
         return self._file_counts[observation.stage_index, limit] < limit
 
     def narrow_readers(self, observation: Observation) -> Observation:
-        """Return a file that cannot be recorded with the readers of its recent opens too."""
+        """Return a file that is not recorded with the readers of its recent opens too."""
         readers = observation.readers or frozenset()
         readers &= self._recent_readers.pop(observation.key, readers)
         self._recent_readers[observation.key] = readers

@@ -192,14 +192,11 @@ class RunHost:
         self._spawn_task(run_executor(), self._executor_tasks)
 
     def _list_inputs(self, executor_id: int, attempt_id: int) -> list[RunningInput]:
-        return [
-            RunningInput(
-                input_id,
-                attempt.record.uri if attempt.record else "",
-                attempt.role in CONTROL_ROLES,
-            )
-            for input_id, attempt in self.state.list_running_attempts(executor_id, attempt_id)
-        ]
+        inputs = []
+        for input_id, attempt in self.state.list_running_attempts(executor_id, attempt_id):
+            uri, row = (attempt.record.uri, attempt.record.row) if attempt.record else ("", b"")
+            inputs.append(RunningInput(input_id, uri, row, attempt.role in CONTROL_ROLES))
+        return inputs
 
     async def _tick_forever(self) -> None:
         while True:
