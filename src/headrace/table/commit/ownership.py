@@ -141,9 +141,8 @@ class OwnedTable:
         version = self.log.state.version
 
         def take_ownership() -> None:
-            if (marker := read_marker(self.store, job_id)) is None:
-                marker = Marker(ticket=take_ticket(self.store, job_id)[0])
-                write_marker(self.store, job_id, marker)
+            while (marker := read_marker(self.store, job_id)) is None:
+                write_marker(self.store, job_id, Marker(ticket=take_ticket(self.store, job_id)[0]))
             previous = check_order(self.store, self.log, chain, job_id, marker)
             epoch = 0
             if chain:
