@@ -30,6 +30,7 @@ __all__ = [
     "ManifestError",
     "Pipeline",
     "delete_inputs",
+    "export_table",
     "from_items",
     "read_delta",
     "read_files",
@@ -48,6 +49,7 @@ _LAZY_MODULES = {
     "LocalCluster": "client.local",
     "Pipeline": "pipeline.builder",
     "delete_inputs": "table.commit.deletion",
+    "export_table": "export.api",
     "from_items": "pipeline.readers",
     "read_delta": "pipeline.readers",
     "read_files": "pipeline.readers",
@@ -61,6 +63,7 @@ if TYPE_CHECKING:
     from headrace.client.client import Client
     from headrace.client.job import Job
     from headrace.client.local import LocalCluster
+    from headrace.export.api import export_table
     from headrace.pipeline.builder import Pipeline
     from headrace.pipeline.readers import (
         from_items,

@@ -22,6 +22,7 @@ _COMMANDS = {
     "delete": "headrace.cli.tables:delete_rows",
     "compact": "headrace.cli.tables:compact_files",
     "vacuum": "headrace.cli.tables:vacuum_files",
+    "export": "headrace.cli.export:export_files",
     "cluster": "headrace.cli.cluster:start_cluster",
     "coordinator": "headrace.cli.cluster:start_coordinator",
     "worker": "headrace.cli.cluster:start_worker",

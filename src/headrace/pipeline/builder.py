@@ -35,7 +35,7 @@ from headrace.protocol.messages.status import JobStatus
 from headrace.sources.listing import matches_pattern
 from headrace.sources.specs import pin_source, require_uri_column
 from headrace.storage.mounts import identify_root_file_system
-from headrace.storage.uri import is_object_store, normalize_uri, redact_text
+from headrace.storage.uri import is_object_store, is_within, normalize_uri, redact_text
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -302,7 +302,7 @@ class Pipeline:
         """
         table_uri = self._normalize_output_uri(uri, "_delta_log/0.json")
         for storer in (stage.factory.fn for stage in self.stages if stage.factory):
-            if isinstance(storer, FileStorer) and _is_within(storer.root_uri, table_uri):
+            if isinstance(storer, FileStorer) and is_within(storer.root_uri, table_uri):
                 raise ConfigurationError(
                     f"store_files writes to {redact_text(storer.root_uri)}, inside the table, "
                     "where a vacuum would delete its files. Store them beside the table."
@@ -451,7 +451,7 @@ class Pipeline:
                 f"{redact_text(output_uri)} is in the directory that read_files lists, so its "
                 "files would become inputs. Write elsewhere, or pass a glob that excludes them."
             )
-        if isinstance(self.source, ResultSource) and _is_within(output_uri, self.source.uri):
+        if isinstance(self.source, ResultSource) and is_within(output_uri, self.source.uri):
             raise ConfigurationError(
                 f"{redact_text(output_uri)} is in the table that the pipeline reads; write to "
                 "another table or directory"
@@ -502,12 +502,6 @@ class Pipeline:
         stages = (*self.stages, stage)
         assign_stage_names(stages)  # Refuses a duplicate name at the line that adds it.
         return replace(self, stages=stages)
-
-
-def _is_within(uri: str, directory_uri: str) -> bool:
-    if uri.startswith("/") and directory_uri.startswith("/"):
-        uri, directory_uri = os.path.realpath(uri), os.path.realpath(directory_uri)
-    return f"{uri}/".startswith(f"{directory_uri.rstrip('/')}/")
 
 
 def _add_seeds(spec: StageSpec, stage: Stage) -> StageSpec:

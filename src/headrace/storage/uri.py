@@ -122,6 +122,13 @@ def join_uri(base: str, relative: str) -> str:
     return urljoin(base.partition("?")[0].rstrip("/") + "/", "./" + relative)
 
 
+def is_within(uri: str, directory_uri: str) -> bool:
+    """Return whether the normalized `uri` is `directory_uri` or lies under it."""
+    if uri.startswith("/") and directory_uri.startswith("/"):
+        uri, directory_uri = os.path.realpath(uri), os.path.realpath(directory_uri)
+    return f"{uri}/".startswith(f"{directory_uri.rstrip('/')}/")
+
+
 def split_bucket_uri(uri: str) -> tuple[str, str]:
     """Return the URI of the bucket, and the key. Keys are literal: they are not percent-decoded."""
     scheme, _, bucket_name, *key = uri.split("/", 3)

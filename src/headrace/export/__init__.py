@@ -1,0 +1,1 @@
+"""Incremental exports of a table to other formats. See docs/export.md."""

@@ -1,0 +1,134 @@
+"""Copies data files, in threads of this process or as a job on a cluster.
+
+Each copy leaves a receipt in the target. So an export continues the work of one that was killed,
+and shares the work with one that runs at the same time.
+"""
+
+import os
+import tempfile
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from headrace.errors import TableError
+from headrace.export.formats import load_format
+from headrace.export.records import JOB_DIRECTORY, CopyTask, FileCopy, Receipt, build_name
+from headrace.export.source_file import SourceFile, VectorLengthError
+from headrace.storage.failures import ObjectNotFoundError, retry_while_unavailable
+from headrace.table.commit.records import decode_object, encode_object
+from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
+from headrace.table.reading.data_files import open_file
+from headrace.table.writing.data_file import translate_disk_errors
+
+if TYPE_CHECKING:
+    from headrace.client.client import Client
+
+_MAX_THREAD_COUNT = 32
+# The time limit of a stage's call, here the copy of one file of any size.
+_COPY_TIMEOUT_S = 6 * 3600.0
+
+
+class FileCopier:
+    """Executes `task` for one file at a time. It is thread-safe."""
+
+    def __init__(
+        self, task: CopyTask, stop: threading.Event | None = None, timeout_s: float | None = None
+    ) -> None:
+        self._task = task
+        self._table = TableStore(task.table_uri, stop=stop, timeout_s=timeout_s)
+        self._target = TableStore(task.target_uri, stop=stop, timeout_s=timeout_s)
+        self._format = load_format(task.format)(self._target)
+        self._timeout_s = timeout_s
+
+    def copy_file(self, source_path: str) -> Receipt:
+        """Return the receipt for `source_path`, after copying the file if there was none."""
+        receipt_path = self._task.build_receipt_path(source_path)
+        with suppress(ObjectNotFoundError):
+            return read_receipt(self._target, receipt_path)
+        with open_file(self._table, source_path) as file:
+            source = SourceFile(file, self._task.schema)
+            try:
+                copy = self._write_copy(source)
+            except VectorLengthError:
+                copy = None
+        receipt = Receipt(copy, source.vector_lengths)
+        self._target.put_if_absent(receipt_path, encode_object(receipt))
+        return receipt
+
+    def _write_copy(self, source: SourceFile) -> FileCopy:
+        name = build_name(self._task.generation)
+        path = self._format.build_path(name)
+        writer = self._target.backend.open_writer(path, Path(tempfile.gettempdir()))
+        try:
+            self._format.write_file(source, writer.local_path)
+            size_bytes = writer.local_path.stat().st_size
+            retry_while_unavailable(
+                writer.commit, timeout_s=self._timeout_s, stop=self._target.stop
+            )
+        except OSError as error:
+            if error.errno is None:  # Arrow reports a corrupt page in this way.
+                raise
+            with translate_disk_errors(writer.local_path):
+                raise
+        finally:
+            writer.abort()
+        return FileCopy(name, size_bytes, source.row_count)
+
+
+def read_receipt(target: TableStore, path: str) -> Receipt:
+    return decode_object(target.read(path), Receipt, f"{target.display_uri}/{path}")
+
+
+def copy_in_threads(task: CopyTask, paths: list[str], on_count: Callable[[int], None]) -> None:
+    """Copy the files at `paths`, or stop early once one does not fit the schema."""
+    stop = threading.Event()
+    copier = FileCopier(task, stop, COMMAND_TIMEOUT_S)
+    # A thread waits for a sync or a transfer during about half of its time.
+    thread_count = min(2 * len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)
+    pool = ThreadPoolExecutor(thread_count)
+    try:
+        futures = [pool.submit(copier.copy_file, path) for path in paths]
+        for count, future in enumerate(as_completed(futures), 1):
+            if future.result().copy is None:
+                return
+            on_count(count)
+    finally:
+        stop.set()
+        pool.shutdown(cancel_futures=True)
+
+
+def copy_on_cluster(
+    client: "Client", task: CopyTask, paths: list[str], on_count: Callable[[int], None]
+) -> None:
+    """Run a job whose inputs are `paths`. Its table is in the target, which workers must share."""
+    from headrace.pipeline.readers import from_items
+    from headrace.pipeline.stage import build_stage
+    from headrace.table.reading.inspection import TableSnapshot
+
+    job_uri = f"{task.target_uri}/{JOB_DIRECTORY}/{build_name(task.generation)}"
+    options = {"timeout_s": _COPY_TIMEOUT_S}
+    stage = build_stage("filter", _CopyStage(task), options, default_name="export")
+    inputs = from_items([{"path": path} for path in paths], id_column="path")
+    job = client.submit(inputs._add_stage(stage).write_delta(job_uri, max_error_rate=0))
+    try:
+        status = job.wait(on_status=lambda status: on_count(status.committed_count))
+    except KeyboardInterrupt:
+        job.cancel()
+        raise
+    if status.error_count:
+        entry = next(TableSnapshot(job_uri).iterate_error_entries())
+        raise TableError(f"cannot export {entry['input_id']}: {entry['message']}")
+
+
+class _CopyStage:
+    """A filter that drops every row, because the results are the receipts."""
+
+    def __init__(self, task: CopyTask) -> None:
+        self.task = task
+
+    def __call__(self, row: dict[str, Any]) -> bool:
+        FileCopier(self.task).copy_file(row["path"])
+        return False

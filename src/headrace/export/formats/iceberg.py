@@ -1,0 +1,230 @@
+"""An Iceberg table without a catalog: `metadata/vN.metadata.json` and `version-hint.text`.
+
+The number of a metadata file, and the id and sequence number of its snapshot, are the generation.
+"""
+
+import io
+import itertools
+import re
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from pyiceberg import manifest
+from pyiceberg.catalog import Catalog
+from pyiceberg.exceptions import ValidationError
+from pyiceberg.io import InputFile, OutputFile
+from pyiceberg.partitioning import UNPARTITIONED_PARTITION_SPEC
+from pyiceberg.schema import Schema, assign_fresh_schema_ids
+from pyiceberg.table.metadata import TableMetadata, TableMetadataUtil, new_table_metadata
+from pyiceberg.table.name_mapping import create_mapping_from_schema
+from pyiceberg.table.refs import SnapshotRef, SnapshotRefType
+from pyiceberg.table.snapshots import Operation, Snapshot, SnapshotLogEntry, Summary
+from pyiceberg.table.sorting import UNSORTED_SORT_ORDER
+from pyiceberg.typedef import Record
+
+from headrace.export.formats.base import ForeignWriteError, Listing, TargetFormat
+from headrace.export.formats.parquet import write_parquet
+from headrace.export.records import ExportRecord, FileCopy, build_name, get_generation
+from headrace.export.source_file import SourceFile, build_arrow_schema
+
+_HINT_PATH = "metadata/version-hint.text"
+_METADATA_PATTERN = re.compile(r"metadata/v(\d+)\.metadata\.json")
+_AVRO_PATTERN = re.compile(r"metadata/(part-\d+)-\w+\.avro")
+_GENERATION_PROPERTY = "headrace.generation"
+_NAME_MAPPING_PROPERTY = "schema.name-mapping.default"
+
+
+class IcebergFormat(TargetFormat):
+    def build_path(self, name: str) -> str:
+        return f"data/{name}.parquet"
+
+    def write_file(self, source: SourceFile, local_path: Path) -> None:
+        write_parquet(source, local_path)
+
+    def plan_publication(self, record: ExportRecord, listing: Listing) -> Callable[[], None] | None:
+        for path in listing:
+            match = _METADATA_PATTERN.fullmatch(path)
+            is_own = match and int(match[1]) <= record.generation
+            if ".metadata.json" in path and not is_own and not path.endswith(".crc"):
+                raise ForeignWriteError(self._target, f"it has added {path!r}")
+        if not record.generation:
+            return None
+        for copy in record.copies.values():
+            info = listing.get(path := self.build_path(copy.name))
+            if info is None or info.size_bytes != copy.size_bytes:
+                raise ForeignWriteError(self._target, f"it has deleted or changed {path!r}")
+        if _build_metadata_path(record.generation) not in listing:
+            previous = self._read_metadata(record.generation - 1, listing)
+            return partial(self._commit, record, previous)
+        self._read_metadata(record.generation, listing)
+        hint = str(record.generation).encode()
+        if _HINT_PATH in listing and self._target.read(_HINT_PATH) == hint:
+            return None
+        return partial(self._target.put, _HINT_PATH, hint)
+
+    def erase_versions(self, record: ExportRecord, listing: Listing) -> None:
+        generations = {}
+        for path in listing:
+            if match := _METADATA_PATTERN.fullmatch(path):
+                generations[path] = int(match[1])
+            elif match := _AVRO_PATTERN.fullmatch(path):
+                generations[path] = get_generation(match[1])
+        self._target.delete(
+            [p for p, item in generations.items() if item < record.first_generation]
+        )
+
+    def _read_metadata(self, generation: int, listing: Listing) -> TableMetadata | None:
+        if not generation:
+            return None
+        if (path := _build_metadata_path(generation)) not in listing:
+            raise ForeignWriteError(self._target, f"it has deleted {path!r}")
+        try:
+            metadata = TableMetadataUtil.parse_raw(self._target.read(path).decode())
+            if metadata.properties.get(_GENERATION_PROPERTY) == str(generation):
+                return metadata
+        except (ValueError, ValidationError):
+            pass
+        raise ForeignWriteError(self._target, f"it has written {path!r}")
+
+    def _commit(self, record: ExportRecord, previous: TableMetadata | None) -> None:
+        """Write the metadata file. The hint follows in a publication of its own."""
+        arrow_schema = build_arrow_schema(record.schema)
+        schema = Catalog._convert_schema_if_needed(arrow_schema)
+        metadata = previous or new_table_metadata(
+            schema, UNPARTITIONED_PARTITION_SPEC, UNSORTED_SORT_ORDER, self._target.uri, {}
+        )
+        if previous and record.has_new_schema:
+            # All files are new, and no earlier snapshot remains, so any type may change.
+            field_ids = itertools.count(previous.last_column_id + 1)
+            schema = assign_fresh_schema_ids(schema, partial(next, field_ids))
+            schema = schema.model_copy(update={"schema_id": previous.current_schema_id + 1})
+        else:
+            schema = metadata.schema()
+        earlier = [
+            item for item in metadata.snapshots if item.snapshot_id >= record.first_generation
+        ]
+        time_ms = max(round(time.time() * 1000), metadata.last_updated_ms + 1)
+        snapshots = [*earlier, self._write_snapshot(record, schema, time_ms)]
+        fields = {
+            "location": self._target.uri,
+            "last_updated_ms": time_ms,
+            "last_column_id": schema.highest_field_id,
+            "last_sequence_number": record.generation,
+            "schemas": [schema],
+            "current_schema_id": schema.schema_id,
+            "snapshots": snapshots,
+            "current_snapshot_id": record.generation,
+            "snapshot_log": [
+                SnapshotLogEntry(snapshot_id=item.snapshot_id, timestamp_ms=item.timestamp_ms)
+                for item in snapshots
+            ],
+            "refs": {
+                "main": SnapshotRef(
+                    snapshot_id=record.generation, snapshot_ref_type=SnapshotRefType.BRANCH
+                )
+            },
+            "properties": {
+                _GENERATION_PROPERTY: str(record.generation),
+                # The files have no field ids.
+                _NAME_MAPPING_PROPERTY: create_mapping_from_schema(schema).model_dump_json(),
+            },
+        }
+        text = metadata.model_copy(update=fields).model_dump_json()
+        self._target.put_if_absent(_build_metadata_path(record.generation), text.encode())
+
+    def _write_snapshot(self, record: ExportRecord, schema: Schema, time_ms: int) -> Snapshot:
+        """Each snapshot has a manifest of its own, so that it can be erased alone."""
+        generation, copies = record.generation, record.copies.values()
+        parent_id = generation - 1 or None
+        manifests = []
+        if copies or record.removed_copies:
+            with manifest.write_manifest(
+                2,
+                UNPARTITIONED_PARTITION_SPEC,
+                schema,
+                self._open_avro(record),
+                generation,
+                "deflate",
+            ) as writer:
+                for copy in copies:
+                    is_added = get_generation(copy.name) == generation
+                    (writer.add if is_added else writer.existing)(self._build_entry(copy))
+                for copy in record.removed_copies:
+                    writer.delete(self._build_entry(copy))
+            manifests.append(writer.to_manifest_file())
+        manifest_list = self._open_avro(record)
+        with manifest.write_manifest_list(
+            2, manifest_list, generation, parent_id, generation, "deflate"
+        ) as list_writer:
+            list_writer.add_manifests(manifests)
+        totals = {
+            "headrace.version": record.table_version,
+            "total-data-files": len(copies),
+            "total-records": sum(copy.row_count for copy in copies),
+            "total-files-size": sum(copy.size_bytes for copy in copies),
+            **dict.fromkeys(
+                ["total-delete-files", "total-position-deletes", "total-equality-deletes"], 0
+            ),
+        }
+        operation = Operation.OVERWRITE if record.removed_copies else Operation.APPEND
+        return Snapshot(
+            snapshot_id=generation,
+            parent_snapshot_id=parent_id,
+            sequence_number=generation,
+            timestamp_ms=time_ms,
+            manifest_list=manifest_list.location,
+            summary=Summary(operation, **{name: str(value) for name, value in totals.items()}),
+            schema_id=schema.schema_id,
+        )
+
+    def _build_entry(self, copy: FileCopy) -> manifest.ManifestEntry:
+        file = manifest.DataFile.from_args(
+            content=manifest.DataFileContent.DATA,
+            file_path=f"{self._target.uri}/{self.build_path(copy.name)}",
+            file_format=manifest.FileFormat.PARQUET,
+            partition=Record(),
+            record_count=copy.row_count,
+            file_size_in_bytes=copy.size_bytes,
+        )
+        number = get_generation(copy.name)
+        return manifest.ManifestEntry.from_args(
+            snapshot_id=number, sequence_number=number, file_sequence_number=number, data_file=file
+        )
+
+    def _open_avro(self, record: ExportRecord) -> OutputFile:
+        path = f"metadata/{build_name(record.generation)}.avro"
+        return _AvroFile(f"{self._target.uri}/{path}", partial(self._target.put, path))
+
+
+class _AvroFile(OutputFile):  # type: ignore[misc]
+    """Writes through Headrace's store, which syncs the file and has the user's credentials."""
+
+    def __init__(self, location: str, put: Callable[[bytes], None]) -> None:
+        super().__init__(location)
+        self._put = put
+        self._buffer = io.BytesIO()
+
+    def __len__(self) -> int:
+        return self._buffer.tell()
+
+    def exists(self) -> bool:
+        return False
+
+    def to_input_file(self) -> InputFile:
+        raise io.UnsupportedOperation(f"{self.location} is open only for writing")
+
+    def create(self, overwrite: bool = False) -> Any:
+        return self
+
+    def write(self, data: bytes) -> int:
+        return self._buffer.write(data)
+
+    def close(self) -> None:
+        self._put(self._buffer.getvalue())
+
+
+def _build_metadata_path(generation: int) -> str:
+    return f"metadata/v{generation}.metadata.json"
