@@ -64,6 +64,7 @@ load in turn. So the check omits the stage, and a worker that later gets a share
 |---|---|
 | A later job of 4 inputs of 100 rows on one worker, median of 5, three alternating runs on shared cores | 1.02 to 1.04 s before, 1.10 to 1.11 s with the check |
 | The coordinator's state machine, for 3,000 workers that join at once with scripted results | 0.7 s of CPU time, or 1.3 s if each needs a helper; 0.25 s per second while they all load |
+| A first job of the `smoke` workload, eight alternating runs on shared cores | 7.4 to 7.9 s before, 7.4 to 8.2 s with the check; medians of 7.6 and 7.7 s |
 
 A table's first job checks no worker that is there from the start.
 

@@ -26,7 +26,7 @@ def test_invariants_hold(monkeypatch, seed):
 
 @pytest.mark.slow
 def test_check_that_accepts_any_rows_is_found(monkeypatch):
-    monkeypatch.setattr(Trial, "_is_random", lambda *_: True)
+    monkeypatch.setattr(Trial, "_is_explained", lambda *_: True)
 
     with pytest.raises(AssertionError, match=r"^whole inputs: .*is_wrong=True"):
         for seed in range(300):

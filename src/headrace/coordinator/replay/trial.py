@@ -124,7 +124,7 @@ class Trial:
         elapsed_s = max(0.1, self.context.time_s - self.start_s)
         rest = rest[: int(len(first) * self.second_group_s / elapsed_s)]
         is_enough = rest and self.max_row_count and self._is_comparable(outputs)
-        if is_enough and self._is_random((yield from self._compare_outputs(None, outputs))):
+        if is_enough and self._is_explained((yield from self._compare_outputs(None, outputs))):
             return Verdict("equal", self.route)
         outputs |= yield from self._run_inputs(self.route, rest, "replay")
         if not self._is_comparable(outputs) or (self.is_strict and self._has_stage_failed):
@@ -133,7 +133,7 @@ class Trial:
         if self.is_strict:
             kind: Literal["different", "equal"] = "different" if differences else "equal"
             return Verdict(kind, self.route, tuple(differences.values()))
-        if self._is_random(differences):
+        if self._is_explained(differences):
             return Verdict("equal", self.route)
         if control := self._plan_control():
             control_outputs = yield from self._run_inputs(control, outputs, "replay")
@@ -153,10 +153,10 @@ class Trial:
             if len(repeated) < len(outputs):
                 outputs = {position: outputs[position] for position in repeated}
                 differences = yield from self._compare_outputs(None, outputs)
-            if not (self._is_random(differences) or failed_control) and self._plan_control():
+            if not (self._is_explained(differences) or failed_control) and self._plan_control():
                 raise _TrialLostError  # A worker has passed meanwhile, and is the better judge.
             self.sample.random_paths.update(varying)
-            if self._is_random(differences):
+            if self._is_explained(differences):
                 return Verdict("equal", self.route)
         return self._build_verdict(differences)
 
@@ -171,16 +171,16 @@ class Trial:
         roles: list[ControlRole] = ["repeated_replay", "fresh_replay"]
         renewed_ids = self.context.hosts.membership.candidate_ids.intersection(self.route.values())
         for role in roles:
-            if any(map(self._is_random, alternatives)):
+            if any(map(self._is_explained, alternatives)):
                 break
             # They repeat the inputs, and load their models again, only if that can explain it.
             repeated = yield from self._repeat_inputs(self.route, outputs, role, renewed_ids)
             varying = yield from self._compare_outputs(outputs, repeated)
-            if any(self._is_random(item, varying) for item in alternatives):
+            if any(self._is_explained(item, varying) for item in alternatives):
                 repeated = yield from self._repeat_inputs(control, control_outputs, role)
                 varying = yield from self._compare_outputs(control_outputs, repeated)
                 self.sample.random_paths.update(varying)
-        if any(map(self._is_random, alternatives)):
+        if any(map(self._is_explained, alternatives)):
             return Verdict("equal", self.route)
         return self._build_verdict(differences)._replace(has_control=True)
 
@@ -193,7 +193,8 @@ class Trial:
             return not self.sample.row_counts.keys().isdisjoint(outputs)
         return any(key < self.context.input_count or files.paths for key, files in outputs.items())
 
-    def _is_random(self, differences: Differences, varying: Iterable[FieldPath] = ()) -> bool:
+    def _is_explained(self, differences: Differences, varying: Iterable[FieldPath] = ()) -> bool:
+        """Return whether only random fields differ, including those that are `varying`."""
         return not _remove_fields(differences, self.sample.random_paths.union(varying))
 
     def _build_verdict(self, differences: Differences) -> Verdict:
