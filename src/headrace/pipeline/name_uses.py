@@ -15,6 +15,8 @@ class NameUses:
     def __init__(self, root: ast.AST | None = None) -> None:
         self._uses: dict[object, set[str]] = defaultdict(set)
         nodes = list(ast.walk(root)) if root else []
+        # The string constants and the names of parameters and attributes.
+        self.words = {word for node in nodes if isinstance(word := _get_word(node), str)}
         if any(isinstance(node, ast.Name) and node.id in _SCOPE_READERS for node in nodes):
             return
         for parent in nodes:
@@ -56,6 +58,13 @@ def _classify_use(node: ast.AST, parent: ast.AST) -> str:
         case ast.Subscript(table) | ast.Compare(_, [ast.In() | ast.NotIn()], [table]):
             return _LOOKUP if table is node else _OTHER
     return _OTHER
+
+
+def _get_word(node: ast.AST) -> object:
+    match node:
+        case ast.Constant(word) | ast.arg(word) | ast.Attribute(_, word):
+            return word
+    return None
 
 
 def _get_name(node: ast.AST) -> object:

@@ -42,7 +42,12 @@ from headrace.pipeline.source_file import (
     read_source_file,
 )
 from headrace.pipeline.stage import Stage
-from headrace.protocol.fingerprint_parts import ORDER_PREFIX, get_variable_name, is_volatile
+from headrace.protocol.fingerprint_parts import (
+    ORDER_PREFIX,
+    get_variable_name,
+    hide_keys,
+    is_volatile,
+)
 
 # What a library's objects hold that differs in each process. A gap here can only refuse a job.
 _PROCESS_ATTRIBUTES = {"transformers": ("_original_object_hash",)}
@@ -99,6 +104,8 @@ class _StateWalker(ProgramHasher):
         self._definitions: list[Any] = []
         self._names: set[str] = set()
         self._texts: set[str] = set()
+        # The keys that the code spells. Any other key is data, and may be a secret.
+        self._named_keys: set[str] = set()
 
     def walk_stage(self, kind: str, factory: StageFactory) -> StageState:
         self.hash_value("kind", kind)
@@ -119,7 +126,9 @@ class _StateWalker(ProgramHasher):
         digests = {}
         for part, digest in self.get_digests().items():
             owner_ids = [key[0] for key in self._indexes[part.removeprefix(ORDER_PREFIX)]]
-            digests[PartKey(part, tuple(owner_ids or [id(fn)]))] = digest
+            digests[PartKey(hide_keys(part, self._named_keys), tuple(owner_ids or [id(fn)]))] = (
+                digest
+            )
         return StageState(digests, self._texts | self._names)
 
     def _hash_pending_entries(self) -> None:
@@ -325,6 +334,7 @@ class _StateWalker(ProgramHasher):
         node = find_definition(code, is_exact=True)
         uses, package = find_uses(node), namespace.get("__package__") or ""
         self._names |= list_names(code)
+        self._named_keys |= uses.words if node else list_names(code)
         source = read_source_file(code.co_filename)
         for name in list_imports(source.code, package) if source else ():
             if name in sys.modules and not is_library_module(name):

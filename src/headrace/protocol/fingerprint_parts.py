@@ -1,7 +1,8 @@
 """The names of the parts of a stage's fingerprint, and how two fingerprints are compared."""
 
+import hashlib
 import re
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 # The parts that cover the whole state of a stage. Format versions 2 and 3 stored only the others.
 STATE_PREFIX = "state of "
@@ -11,6 +12,7 @@ VOLATILE_PREFIX = "volatile "
 ORDER_PREFIX = "order of "
 # The earlier releases list different ones of these for the same code.
 _OPTIONAL_PREFIXES = ("value ", "names in ", "structure of ", ORDER_PREFIX)
+_KEY_PATTERN = re.compile(r"\['(\w+)'\]")
 _VARIABLE_PATTERN = re.compile(r"(?:value|argument) (.+)")
 
 
@@ -56,8 +58,21 @@ def is_volatile(part: str, volatile_names: Iterable[str]) -> bool:
     return path is not None and any(_normalize(name) in _normalize(path) for name in volatile_names)
 
 
+def hide_keys(part: str, named_keys: Container[str]) -> str:
+    """Return `part` with a digest for each key but `named_keys`. A table stores the result."""
+    return _KEY_PATTERN.sub(
+        lambda match: match[0] if match[1] in named_keys else f"['{_hash_word(match[1])}']", part
+    )
+
+
+def _hash_word(word: str) -> str:
+    is_hashed = re.fullmatch(r"key_[0-9a-f]{12}", word)
+    return word if is_hashed else f"key_{hashlib.sha256(word.encode()).hexdigest()[:12]}"
+
+
 def _normalize(path: str) -> str:
-    return ".".join(["", *re.findall(r"\w+", path), ""])
+    """A key and its digest have one form."""
+    return ".".join(["", *map(_hash_word, re.findall(r"\w+", path)), ""])
 
 
 def _select_parts(parts: dict[str, str], prefix: str) -> dict[str, str]:
