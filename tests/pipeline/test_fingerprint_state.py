@@ -10,7 +10,7 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.protocol.fingerprint_parts import list_changed_parts
+from headrace.protocol.fingerprint_parts import hide_keys, list_changed_parts
 
 IMPORTS = "import argparse, configparser, dataclasses, functools, json, random, types, typing\n"
 IMPORTS += "import numpy as np\noptions = {}\n"
@@ -31,7 +31,7 @@ PROGRAMS = {
         fill_defaults(THRESHOLDS)
         def stage(row): return THRESHOLDS.setdefault(row, 5)
         """,
-        "value THRESHOLDS['fox']",
+        hide_keys("value THRESHOLDS['fox']", ()),
     ),
     "object_of_the_standard_library": (
         """
@@ -184,6 +184,15 @@ def test_volatile_value_may_differ_from_the_stored_one(tmp_path, name):
     assert list_changed_parts(stored, first) == list_changed_parts(first, second) == []
 
 
+def test_key_that_the_code_does_not_spell_is_in_no_part():
+    tenants = {"default": "none", "sk_live_SECRET": "acme"}
+
+    parts = compute_parts(lambda row: tenants.get(row) or (tenants, "default"))
+
+    assert "state of value tenants['default']" in parts
+    assert "SECRET" not in str(parts)
+
+
 def test_volatile_name_omits_no_other_value():
     def build_parts(run_id, run_id_length, suffix):
         options = {"fn_kwargs": {"suffix": suffix}}
@@ -224,7 +233,7 @@ def test_volatile_member_omits_no_other_member(tmp_path, definition):
     assert list_changed_parts(stored, build_parts("b", -1, ["run_id"])) == []
     changes = list_changed_parts(stored, build_parts("c", -2, ["run_id"]))
     assert changes
-    assert all("scale" in part for part in changes)
+    assert all("scale" in part or hide_keys("['scale']", ()) in part for part in changes)
 
 
 @pytest.mark.parametrize("names", ["RUN_ID", [""], ["RUN_*"], [1], None])
