@@ -5,6 +5,7 @@ Usage: python benchmarks/table_writer.py [BUFFER_MIB] [CASE ...]
 
 import multiprocessing
 import os
+import random
 import select
 import statistics
 import sys
@@ -22,6 +23,7 @@ from headrace.table.writing.writer import BundleWriter
 from headrace.units import GIB, KIB, MIB
 
 EMBEDDINGS = np.random.default_rng().random((64, 512), np.float32)
+HALF_EMBEDDINGS = np.random.default_rng().standard_normal((4096, 512)).astype(np.float16)
 
 
 def build_scalar_row(index):
@@ -36,12 +38,18 @@ def build_columns(index, row_count=64):
     return Columns(frame_index=np.arange(row_count), embedding=EMBEDDINGS[:row_count].copy())
 
 
+def build_half_columns(index):
+    start = random.randrange(len(HALF_EMBEDDINGS) - 64)
+    return Columns(frame_index=np.arange(64), embedding=HALF_EMBEDDINGS[start : start + 64].copy())
+
+
 # Record factory, input count and segments per input.
 CASES = {
     "scalar_rows": (build_scalar_row, 200_000, 1),
     "embedding_rows": (build_embedding_row, 100_000, 1),
     "one_row_columns": (lambda index: build_columns(index, 1), 100_000, 1),
     "clips": (build_columns, 500, 5),
+    "half_clips": (build_half_columns, 500, 5),
     "one_large_input": (build_columns, 1, 4000),
 }
 
@@ -93,6 +101,7 @@ def measure_throughput(writer, build_record, input_count, segment_count):
     size_bytes = sum(file.size_bytes for file in wait_for_files(writer, input_count))
     return (
         f"{elapsed_s / input_count * 1e6:.1f} us/input, {size_bytes / elapsed_s / 1e6:.0f} MB/s, "
+        f"{size_bytes / input_count:.0f} bytes/input, "
         f"+{(peak_bytes - initial_bytes) / MIB:.0f} MiB writable"
     )
 

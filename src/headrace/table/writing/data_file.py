@@ -2,7 +2,7 @@
 
 import math
 import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import accumulate
 from pathlib import Path
@@ -16,6 +16,7 @@ from headrace.protocol.messages.outcome import DataFile
 from headrace.storage.failures import StoreAccessError, retry_while_unavailable
 from headrace.storage.store import Store
 from headrace.table.writing.dense_pages import DenseColumn
+from headrace.table.writing.half_precision import MAX_DICTIONARY_LENGTH, find_half_precision_columns
 from headrace.table.writing.parquet_metadata import ColumnChunk, replace_column_chunks
 from headrace.table.writing.statistics import encode_statistics
 from headrace.table.writing.stored_pages import (
@@ -44,7 +45,10 @@ def translate_disk_errors(path: Path | str) -> Iterator[None]:
 
 
 def open_parquet_writer(
-    sink: pa.NativeFile, schema: pa.Schema, footers: list[pq.FileMetaData] | None = None
+    sink: pa.NativeFile,
+    schema: pa.Schema,
+    footers: list[pq.FileMetaData] | None = None,
+    half_precision_paths: Set[str] = frozenset(),
 ) -> pq.ParquetWriter:
     """Return a writer with the settings measured in journal/parquet-writer.md."""
     leaves = dict(leaf for field in schema for leaf in _iterate_leaves(field.name, field.type))
@@ -54,8 +58,15 @@ def open_parquet_writer(
         compression={
             path: "none" if pa.types.is_floating(leaf) else "snappy"
             for path, leaf in leaves.items()
-        },
-        use_dictionary=[path for path, leaf in leaves.items() if leaf in (pa.int8(), pa.int16())],
+        }
+        | dict.fromkeys(half_precision_paths, "zstd"),
+        use_dictionary=[
+            path
+            for path, leaf in leaves.items()
+            if leaf in (pa.int8(), pa.int16()) or path in half_precision_paths
+        ],
+        # Arrow writes plain values from there on, as when later rows have full precision.
+        dictionary_pagesize_limit=4 * (MAX_DICTIONARY_LENGTH + 1),
         write_statistics=[
             field.name for field in schema if field.name in leaves and field.type != pa.binary()
         ],
@@ -206,7 +217,8 @@ class DataFileWriter:
         )
         with translate_disk_errors(self._object.local_path):
             self._sink = pa.OSFile(str(self._object.local_path), "wb")
-            self._writer = open_parquet_writer(self._sink, schema, self._footers)
+        # The first row group decides the encodings.
+        self._writer: pq.ParquetWriter | None = None
 
     @property
     def is_footer_full(self) -> bool:
@@ -232,7 +244,7 @@ class DataFileWriter:
                     dense_columns[key] = column
                     rows = rows.set_column(index, field, pa.nulls(rows.num_rows, field.type))
         with translate_disk_errors(self._object.local_path):
-            self._writer.write_table(rows, row_group_size=rows.num_rows or None)
+            self._get_writer(rows).write_table(rows, row_group_size=rows.num_rows or None)
             for key, dense_column in dense_columns.items():
                 self._dense_chunks[key] = dense_column.write_pages(self._sink)
             self.size_bytes = self._sink.tell()
@@ -244,7 +256,7 @@ class DataFileWriter:
         path = self._object.local_path
         with translate_disk_errors(path):
             with self._sink:
-                self._writer.close()
+                self._get_writer().close()
                 self._writer = None
                 self.size_bytes = self._sink.tell()
             if self._dense_chunks:
@@ -269,6 +281,12 @@ class DataFileWriter:
             if self._writer is not None:
                 self._writer.close()
         self._object.abort()
+
+    def _get_writer(self, rows: pa.Table | None = None) -> pq.ParquetWriter:
+        if self._writer is None:
+            paths = set() if rows is None else find_half_precision_columns(rows)
+            self._writer = open_parquet_writer(self._sink, self.schema, self._footers, paths)
+        return self._writer
 
 
 class RowGroup(NamedTuple):

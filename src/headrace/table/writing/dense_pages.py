@@ -13,7 +13,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from headrace.table.writing.parquet_metadata import ColumnChunk, encode_page_header
+from headrace.table.writing.half_precision import HalfDictionary
+from headrace.table.writing.parquet_metadata import ColumnChunk, PageKind, encode_page_header
 
 # A page's buffers stay in the CPU cache.
 _PAGE_VALUE_COUNT = 1 << 17
@@ -67,13 +68,23 @@ class DenseColumn:
         """Append the column's pages to `sink`. A page ends with a row, unless the row is larger."""
         chunk = ColumnChunk(sink.tell(), _select_compression(self.values.type), self.value_count)
         row_starts = self.starts[0]
-        start = row_starts[0]
+        start, kind = row_starts[0], PageKind.VALUES
+        if dictionary := HalfDictionary.from_array(self.values[start : row_starts[-1]]):
+            chunk.compression, kind = "zstd", PageKind.INDEXES
+            body = dictionary.values.view(np.uint8).data
+            write_page(sink, chunk, len(dictionary.values), [body], PageKind.DICTIONARY)
+            chunk.dictionary_bytes = chunk.size_bytes
         while start < row_starts[-1]:
             stop = min(start + _PAGE_VALUE_COUNT, row_starts[-1])
             if (row_end := row_starts[row_starts.searchsorted(stop, "right") - 1]) > start:
                 stop = row_end
-            parts = [self._encode_levels(start, stop), encode_values(self.values[start:stop])]
-            write_page(sink, chunk, int(stop - start), parts)
+            values = self.values[start:stop]
+            body = (
+                _pack_indexes(dictionary.find_indexes(values))
+                if dictionary
+                else encode_values(values)
+            )
+            write_page(sink, chunk, len(values), [self._encode_levels(start, stop), body], kind)
             start = stop
         return chunk
 
@@ -103,6 +114,13 @@ def pack_levels(levels: NDArray[np.uint8], max_level: int) -> bytes:
     return _encode_varint(len(groups) // 4 + 1) + np.packbits(bits, bitorder="little").tobytes()
 
 
+def _pack_indexes(indexes: NDArray[np.uint16]) -> memoryview:
+    """Return the bit width and one bit-packed run. Whole bytes let zstd compress the indexes."""
+    padding = bytes(2 * (-len(indexes) % 8))
+    header = bytes([16]) + _encode_varint((len(indexes) + 7) // 8 * 2 + 1)
+    return memoryview(b"".join([header, indexes.data, padding]))
+
+
 def join_levels(levels: Iterable[bytes]) -> memoryview:
     """Return the start of a version 1 page with the encoded repetition and definition `levels`."""
     return memoryview(b"".join(len(runs).to_bytes(4, "little") + runs for runs in levels))
@@ -113,13 +131,17 @@ def _select_compression(value_type: pa.DataType) -> str:
 
 
 def write_page(
-    sink: pa.NativeFile, chunk: ColumnChunk, value_count: int, parts: list[memoryview]
+    sink: pa.NativeFile,
+    chunk: ColumnChunk,
+    value_count: int,
+    parts: list[memoryview],
+    kind: PageKind = PageKind.VALUES,
 ) -> None:
     """Append a page, whose levels and values are `parts`, to `chunk`."""
     uncompressed_bytes = sum(map(len, parts))
     if chunk.compression != "none":
         parts = [pa.compress(b"".join(parts), chunk.compression)]
-    header = encode_page_header(value_count, uncompressed_bytes, parts)
+    header = encode_page_header(kind, value_count, uncompressed_bytes, parts)
     sink.writelines([header, *parts])
     chunk.uncompressed_bytes += len(header) + uncompressed_bytes
     chunk.size_bytes = sink.tell() - chunk.offset

@@ -8,6 +8,7 @@ import os
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
+from enum import Enum
 from pathlib import Path
 from typing import IO, Any
 
@@ -50,17 +51,28 @@ class ColumnChunk:
     dictionary_bytes: int = 0
 
 
-def encode_page_header(value_count: int, uncompressed_bytes: int, parts: list[memoryview]) -> bytes:
-    """Return the header of a version 1 data page with plain values, whose body is `parts`."""
+class PageKind(Enum):
+    """Version 1 data pages with plain values or with indexes, and the dictionary of the latter."""
+
+    VALUES = (_DATA_PAGE, _PLAIN, _RLE, _RLE)
+    INDEXES = (_DATA_PAGE, _RLE_DICTIONARY, _RLE, _RLE)
+    DICTIONARY = (_DICTIONARY_PAGE, _PLAIN)
+
+
+def encode_page_header(
+    kind: PageKind, value_count: int, uncompressed_bytes: int, parts: list[memoryview]
+) -> bytes:
+    """Return the header of a page whose body is `parts`."""
 
     def build_struct(*values: int) -> _Struct:
         return {field_id: (TType.I32, value) for field_id, value in enumerate(values, 1)}
 
-    data_page = build_struct(value_count, _PLAIN, _RLE, _RLE)
+    page_type, *encodings = kind.value
     header = build_struct(
-        _DATA_PAGE, uncompressed_bytes, sum(map(len, parts)), _compute_checksum(parts)
+        page_type, uncompressed_bytes, sum(map(len, parts)), _compute_checksum(parts)
     )
-    return _encode_struct(header | {5: (TType.STRUCT, data_page)})
+    header[_PAGE_FIELD_IDS[page_type][0]] = (TType.STRUCT, build_struct(value_count, *encodings))
+    return _encode_struct(header)
 
 
 def _compute_checksum(parts: list[memoryview]) -> int:
