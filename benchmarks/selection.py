@@ -33,6 +33,7 @@ CASES = {
     "none": {},
     "filter-1%": {"filter": pc.field("duration_s") < 0.01},
     "filter-text": {"filter": pc.match_substring_regex(pc.field("uri"), r"[0-7]\.mp4$")},
+    "filter-list": {"filter": ~pc.field("id").isin(pa.array(range(1_000_000)).cast(pa.string()))},
     "unique-rare": {"unique_by": "digest"},
     "unique-skewed": {"unique_by": "skewed_digest"},
 }

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from headrace.partitions import group_batches
 from headrace.protocol.messages.source import RowFilter, Selection
 from headrace.sources.blocks import Block
 from headrace.sources.columns import JSON_COLUMN, find_column
@@ -17,9 +18,12 @@ from headrace.sources.failures import translate_errors
 from headrace.sources.filters import decode_filter, evaluate_filter
 from headrace.sources.parts import Part, RowGroup, read_footer
 from headrace.storage.threads import prefetch_items
+from headrace.units import MIB
 
 # Every row gets these, whether or not its manifest has them.
 _ADDED_COLUMNS = ("input_id", "uri")
+# Each evaluation builds the hash table of an `isin` again.
+_FILTER_BYTES = 32 * MIB
 _MAX_DISPLAYED_FILTER_LENGTH = 300
 _CAST_OPTION_PATTERN = re.compile(r", allow_\w+=false")
 _CAST_REMEDY = (
@@ -86,7 +90,9 @@ def _filter_rows(part: Part, names: Collection[str], row_filter: RowFilter) -> l
             schemas = list({table.schema for table in tables})
             schema = pa.unify_schemas(schemas, promote_options="permissive")
             tables = (_promote_table(table, schema) for table in iterate_tables())
-        masks = [pa.array(evaluate_filter(expression, table)) for table in prefetch_items(tables)]
+        batches = (batch for table in tables for batch in table.to_batches())
+        tables = prefetch_items(group_batches(batches, _FILTER_BYTES))
+        masks = [pa.array(evaluate_filter(expression, table)) for table in tables]
     except (pa.ArrowException, ValueError) as error:
         text = _CAST_OPTION_PATTERN.sub("", " ".join(str(expression).split()))
         text = text[:_MAX_DISPLAYED_FILTER_LENGTH]
