@@ -8,6 +8,7 @@ import urllib.parse
 import urllib.request
 from contextlib import suppress
 
+import deltalake
 import pytest
 
 import headrace as hr
@@ -74,11 +75,16 @@ def test_inputs_that_sigterm_cuts_short_are_counted(cluster):
 
     leaving_worker.process.terminate()
     assert leaving_worker.wait_for_exit() == 0
-    cluster.add_worker().start_process()
+    rows = deltalake.DeltaTable(cluster.table_uri).to_pyarrow_dataset().to_table()
+    committed_indexes = set(map(int, rows["input_id"].to_pylist()))
+    (new_worker := cluster.add_worker()).start_process()
 
     status = cluster.finish_job()
     decoded = [index for call in cluster.read_calls("decode") for index in call.input_indexes]
-    assert status.repeated_count == len(decoded) - len(set(decoded)) > 0
+    new_calls = cluster.read_calls("decode", [new_worker])
+    checked_count = sum(call.input_indexes[0] in committed_indexes for call in new_calls)
+    assert status.repeated_count == len(decoded) - len(set(decoded)) - checked_count > 0
+    assert checked_count <= 4
 
 
 @pytest.mark.slow
