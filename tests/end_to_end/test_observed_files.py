@@ -1,5 +1,6 @@
 """The local files that a stage reads are part of its pipeline."""
 
+import functools
 import importlib
 import os
 import runpy
@@ -320,10 +321,16 @@ def test_sidecar_file_may_change_with_its_input(run_job, tmp_path, is_batched):
     assert set(table["caption"].to_pylist()) == {f"{name} {v}" for name, v in versions.items()}
 
 
-def test_file_that_several_rows_name_is_observed(run_job, weights_path):
+def test_cached_model_whose_path_is_in_the_rows_is_observed(run_job, weights_path):
+    load_model = functools.cache(lambda path: len(Path(path).read_text()))
+
     def run_inputs(count):
         items = [{"input_id": str(index), "path": str(weights_path)} for index in range(count)]
-        run_job(hr.from_items(items).map(lambda row: {"size": len(Path(row["path"]).read_text())}))
+        run_job(
+            hr.from_items(items).map(
+                lambda row: {"size": load_model(row["path"])}, max_concurrency=1
+            )
+        )
 
     run_inputs(9)
     weights_path.write_text("2")

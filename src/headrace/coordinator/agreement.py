@@ -192,7 +192,11 @@ class Agreement:
                 if known_counts[quota] + open_counts[quota] >= get_file_limit(proposal):
                     continue
                 open_counts[quota] += 1
-            voter_ids = self._membership.workers_by_stage[proposal.stage_index].keys()
+            voter_ids = (
+                ()
+                if proposal.is_in_row
+                else self._membership.workers_by_stage[proposal.stage_index]
+            )
             ballot.awaited_ids = set(voter_ids).difference(*(g.worker_ids for g in ballot.groups))
             ballot.deadline_s = time_s + VOTE_TIMEOUT_S
             opened.append(ballot)

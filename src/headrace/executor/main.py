@@ -16,7 +16,12 @@ from headrace.executor.batch_runner import BatchRunner
 from headrace.executor.context import ExecutorContext, sanitize_text
 from headrace.executor.fetch_runner import FetchRunner
 from headrace.executor.logs import capture_output
-from headrace.executor.observation import ImportObserver, exempt_imports, report_opens
+from headrace.executor.observation import (
+    ImportObserver,
+    exempt_imports,
+    exempt_library_sources,
+    report_opens,
+)
 from headrace.executor.row_runner import RowRunner
 from headrace.executor.share_watchdog import start_share_watchdog
 from headrace.executor.tracebacks import format_traceback
@@ -52,7 +57,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     if context.config.reports_opens:
         report_opens(context.status, context.channel.send)
     try:
-        with postpone_full_collections():
+        with postpone_full_collections(), exempt_library_sources(context.config.stages):
             runner = _construct_runner(context)
         if runs_user_code:
             retain_large_blocks(context.config.budget_bytes)

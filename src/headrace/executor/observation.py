@@ -1,15 +1,18 @@
 """An executor's part in observing what its stages read. The supervisor does the rest."""
 
+import builtins
+import contextlib
 import os
 import sys
 import tokenize
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from importlib.machinery import SourceFileLoader
 from types import ModuleType
 from typing import Any, BinaryIO, Literal
 
 from headrace.memory.gate import UNOBSERVED_FLAGS
 from headrace.protocol.messages.executor import FileOpened, ModulesImported
+from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.status_cell import StatusCell
 
 
@@ -71,6 +74,35 @@ def exempt_imports() -> None:
     tokenize._builtin_open = _open_unobserved  # type: ignore[attr-defined]
 
 
+@contextlib.contextmanager
+def exempt_library_sources(stages: list[StageSpec]) -> Iterator[None]:
+    """Do the same for installed modules that `open` reads in the block, as transformers does.
+
+    The block should hold no call of a stage, since each error of `open` gets the same location.
+    """
+    open_file = builtins.open
+    builtins.open = wrapper = _SourceOpener(stages)
+    try:
+        yield
+    finally:
+        if builtins.open is wrapper:
+            builtins.open = open_file
+
+
+class _SourceOpener:
+    """Like `open`, and unlike a function, it does not become a method as a class attribute."""
+
+    def __init__(self, stages: list[StageSpec]) -> None:
+        self._open_file = builtins.open
+        self._named_paths = {path for stage in stages for path in stage.named_paths}
+
+    def __call__(self, file: Any, *args: Any, **options: Any) -> Any:
+        is_source = type(file) is str and file.endswith(".py") and "/site-packages/" in file
+        if is_source and not args and "mode" not in options and file not in self._named_paths:
+            options.setdefault("opener", _open_descriptor)
+        return self._open_file(file, *args, **options)
+
+
 def _is_pinned(loader: object) -> bool:
     """Return whether `loader` imports a local module in place, with the text of the job."""
     return type(loader).__module__.startswith("headrace.")
@@ -85,7 +117,11 @@ def _is_imported(loader: SourceFileLoader, search_path: frozenset[str]) -> bool:
 
 
 def _open_unobserved(path: str, mode: Literal["rb"]) -> BinaryIO:
-    return open(os.open(path, os.O_RDONLY | UNOBSERVED_FLAGS), mode)
+    return open(_open_descriptor(path, os.O_RDONLY), mode)
+
+
+def _open_descriptor(path: str, flags: int) -> int:
+    return os.open(path, flags | UNOBSERVED_FLAGS)
 
 
 def report_opens(status: StatusCell, send_message: Callable[[FileOpened], None]) -> None:

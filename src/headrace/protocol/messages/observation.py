@@ -45,6 +45,8 @@ class Observation(Struct, frozen=True, omit_defaults=True):
     # For a file: the checksums of the ids of the inputs that were running at each of its opens.
     # If none is left, several inputs share the file. None if the worker has not opened it.
     readers: frozenset[int] | None = None
+    # A source row names the file. It may be a long recording, so other workers are not asked.
+    is_in_row: bool = False
 
     @property
     def key(self) -> ObservationKey:

@@ -19,11 +19,14 @@ from headrace.protocol.messages.observation import (
     is_volatile,
 )
 from headrace.protocol.status_cell import BACKOFF
+from headrace.units import GIB
 from headrace.worker.observation.exemptions import Exemptions
-from headrace.worker.observation.file_reader import Stamp, read_stamp
+from headrace.worker.observation.file_reader import Stamp
 from headrace.worker.observation.run_observer import RunObserver, describe_file, describe_libraries
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
+# A larger file that a source row names is hashed only once a second input reads it.
+_MAX_ROW_FILE_BYTES = 4 * GIB
 _BYTECODE_PATTERN = re.compile(rb"__pycache__/([^/.]+)\.[^/]+\.pyc$")
 # Such files are generated for a compiler or by a local server, and differ between executors.
 _SCRATCH_SUFFIXES = (".c", ".cpp", ".cu", ".h", ".hpp", ".i", ".o", ".py", ".s", ".log", ".pid")
@@ -169,7 +172,7 @@ class ExecutorObserver:
 
     async def _load_file(self, file: OpenedFile) -> None:
         """Start the digest of a file, which runs beside the constructor."""
-        stamp = await self._read_stamp(file.path)
+        stamp = await self._files.read_stamp(file.path)
         loaded = self._loaded_files.get(key := (file.stage_offset, file.normal_path))
         # The first stamp of a file that is older than the run shows whether it changes.
         if stamp and stamp.size_bytes and (not loaded or self._run.is_written_in_run(loaded.stamp)):
@@ -193,7 +196,7 @@ class ExecutorObserver:
                 is_computed or loaded.is_writable or loaded.path.endswith(_SCRATCH_SUFFIXES)
             )
             return "optional" if is_scratch else "download"
-        if await self._read_stamp(loaded.path) == loaded.stamp:
+        if await self._files.read_stamp(loaded.path) == loaded.stamp:
             return "required"
         return "optional" if loaded.is_writable else None
 
@@ -209,7 +212,7 @@ class ExecutorObserver:
         for key, file in list(self._written_files.items()):
             if key[0] != offset or key in self._loaded_files or file.flags & os.O_APPEND:
                 continue
-            if (stamp := await self._read_stamp(file.path)) and stamp.size_bytes:
+            if (stamp := await self._files.read_stamp(file.path)) and stamp.size_bytes:
                 digest = await self._wait_for_digest(self._files.compute_digest(file.path, stamp))
                 files += [FileDigest(key[1], digest, "optional")] if digest else []
         return sorted(files, key=lambda file: file.path)
@@ -217,10 +220,13 @@ class ExecutorObserver:
     async def _check_call_file(self, file: OpenedFile, inputs: list[RunningInput]) -> None:
         observation = describe_file(self._first_index + file.stage_offset, file.name)
         observation = replace(observation, readers=_compute_checksums(inputs))
-        # A file that the source row names is that input's data, until another input reads it too.
-        is_new = self._run.get_known_value(observation.key) is None
-        is_input_data = is_new and any(os.fsencode(file.path) in item.row for item in inputs)
-        if is_input_data or not self._run.can_record(observation):
+        is_recordable = self._run.can_record(observation)
+        is_new = is_recordable and self._run.get_known_value(observation.key) is None
+        if is_new and any(os.fsencode(file.path) in item.row for item in inputs):
+            observation = replace(observation, is_in_row=True)
+            stamp = await self._files.read_stamp(file.path)
+            is_recordable = not stamp or stamp.size_bytes <= _MAX_ROW_FILE_BYTES
+        if not is_recordable:
             observation = self._run.narrow_readers(observation)
             if observation.readers or not self._run.can_record(observation):
                 return
@@ -235,7 +241,7 @@ class ExecutorObserver:
     async def _read_digest(self, path: str, observation: Observation) -> str | None:
         """Return None for a scratch file, and for one that is missing or unreadable."""
         previous_stamp = None
-        while (stamp := await self._read_stamp(path)) and stamp != previous_stamp:
+        while (stamp := await self._files.read_stamp(path)) and stamp != previous_stamp:
             if self._run.is_scratch_file(observation, stamp):
                 break
             if digest := await self._wait_for_digest(self._files.compute_digest(path, stamp)):
@@ -247,12 +253,9 @@ class ExecutorObserver:
         observation = describe_file(self._first_index + file.stage_offset, file.name)
         observation = replace(observation, kind="volatile", name="")
         if file.is_read and self._run.needs_volatile_file(observation.key):
-            stamp = await self._read_stamp(file.path)
+            stamp = await self._files.read_stamp(file.path)
             value = f"{stamp.size_bytes} {stamp.modified_ns}" if stamp else ""
             self._run.add_volatile_file(replace(observation, value=value))
-
-    async def _read_stamp(self, path: str) -> Stamp | None:
-        return await self._files.run_call(partial(read_stamp, path))
 
     async def _wait_for_digest(self, digest: Awaitable[str | None]) -> str | None:
         self._digest_wait_count += 1

@@ -7,6 +7,7 @@ import stat
 import time
 from collections import OrderedDict
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 from headrace.storage.threads import SmallStackPool
@@ -17,7 +18,7 @@ T = TypeVar("T")
 _BLOCK_BYTES = 256 * KIB
 _METADATA_THREAD_COUNT, _DIGEST_THREAD_COUNT = 32, 16
 _PROGRESS_INTERVAL_S = 1.0
-_MAX_CACHED_DIGEST_COUNT = 4096
+_MAX_CACHED_FILE_COUNT = 4096
 
 
 class Stamp(NamedTuple):
@@ -30,7 +31,7 @@ class Stamp(NamedTuple):
     modified_ns: int
 
 
-def read_stamp(file: str | int) -> Stamp | None:
+def _read_stamp(file: str | int) -> Stamp | None:
     """Return the stamp of a path or descriptor, or None if it is no regular file."""
     try:
         status = os.stat(file)
@@ -52,6 +53,7 @@ class FileReader:
         self._metadata_pool = SmallStackPool(_METADATA_THREAD_COUNT, "headrace-stamp")
         self._digest_pool = SmallStackPool(_DIGEST_THREAD_COUNT, "headrace-digest")
         self._pending_digests: dict[Stamp, asyncio.Future[str | None]] = {}
+        self._disk_paths: set[str] = set()
         self._is_closed = False
         self._progress_s = 0.0
 
@@ -63,6 +65,15 @@ class FileReader:
     async def run_call(self, function: Callable[[], T]) -> T:
         """Run a short call that accesses a file system."""
         return await asyncio.wrap_future(self._metadata_pool.submit(function))
+
+    async def read_stamp(self, path: str) -> Stamp | None:
+        """A file that was on a block device is read without a thread, which takes half the time."""
+        if path in self._disk_paths:
+            return _read_stamp(path)
+        stamp = await self.run_call(partial(_read_stamp, path))
+        if stamp and os.major(stamp.device) and len(self._disk_paths) < _MAX_CACHED_FILE_COUNT:
+            self._disk_paths.add(path)
+        return stamp
 
     async def compute_digest(self, path: str, stamp: Stamp) -> str | None:
         """Return the digest of the file, or None if it is unreadable or no longer has `stamp`."""
@@ -76,7 +87,7 @@ class FileReader:
         self._pending_digests.pop(stamp, None)
         if digest:
             self._digests[stamp] = digest
-            if len(self._digests) > _MAX_CACHED_DIGEST_COUNT:
+            if len(self._digests) > _MAX_CACHED_FILE_COUNT:
                 self._digests.popitem(last=False)
         return digest
 
@@ -90,7 +101,7 @@ class FileReader:
         try:
             # The path may name a pipe by now.
             with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as file:
-                while read_stamp(file.fileno()) == stamp and not self._is_closed:
+                while _read_stamp(file.fileno()) == stamp and not self._is_closed:
                     if not (size_bytes := file.readinto(buffer)):
                         return digest.hexdigest()[:32]
                     digest.update(buffer[:size_bytes])

@@ -19,7 +19,7 @@ from headrace.protocol.messages.observation import (
     ObservationKey,
     get_file_limit,
 )
-from headrace.worker.observation.file_reader import FileReader, Stamp, read_stamp
+from headrace.worker.observation.file_reader import FileReader, Stamp
 from headrace.worker.observation.libraries import find_library
 
 _MAX_RECENT_FILE_COUNT = 4096
@@ -187,7 +187,7 @@ class RunObserver:
         observed = await self.files.run_call(partial(describe_libraries, modules))
         for query in queries:
             if query.kind == "file":
-                stamp = await self.files.run_call(partial(read_stamp, query.name))
+                stamp = await self.files.read_stamp(query.name)
                 if not stamp or self.is_scratch_file(query, stamp):
                     continue
                 if digest := await self.files.compute_digest(query.name, stamp):
