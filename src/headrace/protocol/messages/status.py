@@ -178,7 +178,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     skipped_error_count: int = 0
     # Inputs that are processed again because they or the pipeline changed. They are not skipped.
     changed_count: int = 0
-    # Manifest rows that repeat an earlier row.
+    # Manifest rows that repeat an earlier row, or whose `unique_by` key belongs to another input.
     duplicate_count: int = 0
     remaining_count: int = 0
     # Those of the remaining inputs whose new outcome awaits the rest of their file.
