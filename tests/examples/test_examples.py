@@ -128,16 +128,55 @@ def test_audiovisual_example_equals_a_serial_loop(tmp_path):
 def test_lance_example_finds_the_neighbors_that_a_serial_loop_finds(tmp_path):
     vectors = np.random.default_rng(0).normal(size=(20, 10, 16)).astype(np.float32)
     rows = hr.from_items(range(20)).flat_map(
-        lambda r: [{"embedding": v} for v in vectors[r["item"]]]
+        lambda r: [{"timestamp_s": t, "embedding": v} for t, v in enumerate(vectors[r["item"]])]
     )
     rows.write_delta(tmp_path / "table").run(cpus=2)
+    hr.export_table(tmp_path / "table", tmp_path / "frames.lance", "lance")
 
-    command = [sys.executable, EXAMPLES_DIRECTORY / "lance_search.py", tmp_path / "table", "7", "3"]
-    lines = subprocess.check_output(command, text=True).splitlines()
+    frames = load_example("lance_search")["find_frames"](tmp_path / "frames.lance", vectors[7, 3])
 
     similarities = vectors @ vectors[7, 3] / np.linalg.norm(vectors, axis=2)
     expected_rows = [divmod(index, 10) for index in np.argsort(-similarities.ravel())[:5]]
-    assert [tuple(map(int, line.split()[1:])) for line in lines] == expected_rows
+    assert [(int(frame["input_id"]), frame["timestamp_s"]) for frame in frames] == expected_rows
+
+
+def save_random_clip_model(directory):
+    """Save a small model with random weights, and return it with its processor."""
+    transformers = pytest.importorskip("transformers")
+    pytest.importorskip("torch").manual_seed(0)
+    tokens = ["<|startoftext|>", "<|endoftext|>", *"abcdefg", *(f"{c}</w>" for c in "abcdefg")]
+    tokenizer = transformers.CLIPTokenizer({token: i for i, token in enumerate(tokens)}, [])
+    processor = transformers.CLIPProcessor(transformers.CLIPImageProcessor(), tokenizer)
+    sizes = {"hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2}
+    text_config = sizes | {"vocab_size": len(tokens), "bos_token_id": 0, "eos_token_id": 1}
+    config = transformers.CLIPConfig(text_config=text_config, vision_config=sizes)
+    model = transformers.CLIPModel(config).eval().requires_grad_(False)
+    model.save_pretrained(directory)
+    processor.save_pretrained(directory)
+    return model, processor
+
+
+@pytest.mark.slow
+def test_lance_example_ranks_frames_by_text_and_by_image_as_the_model_does(tmp_path):
+    model, processor = save_random_clip_model(tmp_path / load_example("lance_search")["MODEL_NAME"])
+    videos = write_videos(tmp_path)
+    Image.fromarray(videos[2][6]).save(tmp_path / "query.png")
+
+    columns = run_example(tmp_path, "lance_search")
+    run_headrace(tmp_path, "export", "lance-search", "frames.lance", "--format", "lance")
+
+    def search_frames(query):
+        command = [sys.executable, EXAMPLES_DIRECTORY / "lance_search.py", "frames.lance", query]
+        lines = subprocess.check_output(command, text=True, cwd=tmp_path).splitlines()
+        return [line.split("\t")[1:] for line in lines]
+
+    keys = zip(columns["timestamp_s"], columns["input_id"], strict=True)
+    rows = [[f"{timestamp_s:.2f}", input_id] for timestamp_s, input_id in keys]
+    frames = [frame for video in videos for frame in video[::2]]
+    scores = model(**processor(text=["a bad cafe"], images=frames, return_tensors="pt"))
+    expected_indexes = scores.logits_per_text[0].argsort(descending=True)[:5]
+    assert search_frames("a bad cafe") == [rows[index] for index in expected_indexes]
+    assert search_frames("query.png")[0] == ["3.00", str(tmp_path / "videos" / "2.mp4")]
 
 
 def test_caption_example_equals_a_serial_loop(tmp_path, monkeypatch):
