@@ -149,6 +149,27 @@ def test_export_after_a_deletion_leaves_no_byte_of_the_input(
         assert [rows for _, rows in read_versions(target, format_name)] == [read_table(table)]
 
 
+@pytest.mark.parametrize("kind", ["tag", "branch"])
+def test_lance_reference_keeps_its_version_until_a_deletion(table, target, kind, monkeypatch):
+    monkeypatch.setattr(table_version, "RETENTION_S", 0)
+    hr.export_table(table, target, "lance")
+    dataset, expected_rows = lance.dataset(target), read_table(table)
+    dataset.tags.create("first", 1) if kind == "tag" else dataset.create_branch("first")
+    for version in (THREE_ROWS, OTHER_TWO_ROWS, TWO_ROWS):
+        run_job(table, {"withdrawn": version + 4})
+        hr.export_table(table, target, "lance")
+    pinned = lance.dataset(target).checkout_version("first" if kind == "tag" else ("first", None))
+    assert sort_rows(pinned.to_table().to_pylist()) == expected_rows
+
+    hr.delete_inputs(table, ["withdrawn"])
+    with pytest.raises(TableError, match=f"its {kind} 'first' keeps a version"):
+        hr.export_table(table, target, "lance")
+
+    (dataset.tags if kind == "tag" else dataset.branches).delete("first")
+    hr.export_table(table, target, "lance")
+    assert not any(b"withdrawn" in data for data in read_files(target).values())
+
+
 def test_duckdb_reads_a_parquet_export_with_a_glob(table, target):
     hr.export_table(table, target, "parquet")
 

@@ -6,8 +6,9 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import lance
 import pytest
-from deltalake import DeltaTable
+from deltalake import DeltaTable, Field
 
 import headrace as hr
 from headrace.table.maintenance.compaction import compact_table
@@ -23,6 +24,12 @@ from tests.support.exports import (
     run_with_pause,
 )
 from tests.support.table_runs import THREE_ROWS, TWO_ROWS, TableRun, run_job
+
+CHANGES = [
+    *itertools.product(FORMATS, ["first", "addition", "deletion"]),
+    *itertools.product(["lance", "iceberg", "parquet"], ["column"]),
+    ("lance", "index"),
+]
 
 
 class History:
@@ -86,7 +93,12 @@ def iterate_attempts(tmp_path, format_name, change):
         history.export()
     if change == "addition":
         history.run_job({"d": TWO_ROWS})
-    elif change == "deletion":
+    elif change == "column":
+        DeltaTable(history.table).alter.add_columns(Field("added", "long"))
+        history.run_job({"d": TWO_ROWS})
+    elif change != "first":
+        if change == "index":
+            lance.dataset(history.target).create_scalar_index("input_id", "BTREE")
         history.delete_inputs(["a"])
     shutil.copytree(directory, backup)
     rows_by_version = history.rows_by_version
@@ -98,8 +110,7 @@ def iterate_attempts(tmp_path, format_name, change):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("format_name", FORMATS)
-@pytest.mark.parametrize("change", ["first", "addition", "deletion"])
+@pytest.mark.parametrize(("format_name", "change"), CHANGES)
 def test_export_resumes_after_a_crash_at_each_operation(tmp_path, format_name, change):
     for index, history in iterate_attempts(tmp_path, format_name, change):
         if not run_with_crash(history.export, index):
@@ -113,8 +124,7 @@ def test_export_resumes_after_a_crash_at_each_operation(tmp_path, format_name, c
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("format_name", FORMATS)
-@pytest.mark.parametrize("change", ["first", "addition", "deletion"])
+@pytest.mark.parametrize(("format_name", "change"), CHANGES)
 @pytest.mark.parametrize("rival", ["export", "deletion", "vacuum"])
 def test_export_is_right_after_a_pause_at_each_operation(tmp_path, format_name, change, rival):
     def run_rival(history):

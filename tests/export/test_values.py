@@ -12,7 +12,8 @@ import pytest
 
 import headrace as hr
 from headrace.errors import TableError
-from tests.support.exports import read_export, read_samples, read_table
+from headrace.table.maintenance.compaction import compact_table
+from tests.support.exports import read_export, read_files, read_samples, read_table, read_versions
 
 pytestmark = pytest.mark.slow
 
@@ -173,3 +174,61 @@ def test_lance_vector_index_stays_in_use_and_follows_the_changes(write_rows, tmp
     expected_rows = [None, None, ("c", 7), ("b", 7)]
     assert [find_nearest(vector) for vector in vectors[:, 7]] == expected_rows
     lance.dataset(target).validate()
+
+
+@pytest.mark.parametrize("format_name", ["lance", "iceberg", "webdataset"])
+def test_new_column_or_first_value_copies_only_the_new_file(write_rows, tmp_path, format_name):
+    target = tmp_path / "target"
+    table = write_rows({"a": [{"value": 1, "score": None, "label": None, "vector": None}]})
+    hr.export_table(table, target, format_name)
+    first_rows = read_table(table)
+
+    for input_id, row in [("b", {"added": {"x": 1}, "score": 0.5}), ("c", {"label": "text"})]:
+        write_rows({input_id: [row | {"vector": [1.0, 2.0]}]})
+        assert hr.export_table(table, target, format_name).copied_count == 1
+
+    if format_name != "webdataset":
+        assert read_export(target, format_name) == read_table(table)
+        versions = read_versions(target, format_name)
+        assert [len(rows) for _, rows in versions] == [1, 2, 3]
+        assert versions[0][1] == first_rows
+
+
+@pytest.mark.parametrize("name", ["clip.score", "_rowid", "a`b"])
+def test_lance_refuses_a_column_name_before_it_writes(write_rows, tmp_path, name):
+    table = write_rows({"a": [{name: 1}]})
+
+    with pytest.raises(TableError, match=f"Lance cannot hold column '{name}'"):
+        hr.export_table(table, tmp_path / "target", "lance")
+
+    assert not (tmp_path / "target").exists()
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_lance_indexes_lose_the_rows_of_a_deleted_input(write_rows, tmp_path, is_compacted):
+    vectors = np.random.default_rng(0).normal(size=(2, 300, 16)).astype(np.float32)
+    target = tmp_path / "target"
+    for input_id, rows in zip(["kept", "withdrawn"], vectors, strict=True):
+        table = write_rows({input_id: [{"embedding": row, "tags": [input_id]} for row in rows]})
+    if is_compacted:
+        compact_table(str(table))
+    hr.export_table(table, target, "lance")
+    lance.dataset(target).create_index("embedding", "IVF_FLAT", "vectors", num_partitions=2)
+    for index_type in ("BTREE", "BITMAP", "INVERTED", "NGRAM", "ZONEMAP"):
+        lance.dataset(target).create_scalar_index("input_id", index_type, index_type)
+    lance.dataset(target).create_scalar_index("tags", "LABEL_LIST")
+    write_rows({"later": [{"added": 1}]})
+    hr.export_table(table, target, "lance")
+    hr.delete_inputs(table, ["withdrawn"])
+
+    hr.export_table(table, target, "lance")
+
+    for data in read_files(target).values():
+        assert b"withdrawn" not in data and vectors[1, 5].tobytes() not in data
+    assert len(lance.dataset(target).describe_indices()) == 7
+    scanner = lance.dataset(target).scanner(nearest={"column": "embedding", "q": vectors[0, 5]})
+    assert "ANNSubIndex" in scanner.explain_plan()
+    assert scanner.to_table()["row_index"][0].as_py() == 5
+    hr.delete_inputs(table, ["kept", "later"])
+    hr.export_table(table, target, "lance")
+    assert not any(vectors[0, 5].tobytes() in data for data in read_files(target).values())

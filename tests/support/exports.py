@@ -21,7 +21,7 @@ VERSIONED_FORMATS = ["lance", "iceberg"]
 _OPERATIONS = {
     LocalStore: ["read", "put", "put_if_absent", "list_objects", "list_names", "delete", "move"],
     _LocalWriter: ["commit"],
-    lance.LanceDataset: ["commit", "cleanup_old_versions"],
+    lance.LanceDataset: ["commit", "cleanup_old_versions", "add_columns", "create_scalar_index"],
 }
 
 
@@ -61,13 +61,13 @@ def read_versions(target, format_name):
     """Return the Delta version that each version of the export names, and its sorted rows."""
     if format_name == "lance":
         dataset = lance.dataset(target)
-        return [
-            (
-                int(dataset.read_transaction(number).transaction_properties["headrace.version"]),
-                sort_rows(dataset.checkout_version(number).to_table().to_pylist()),
-            )
-            for number in (version["version"] for version in dataset.versions())
-        ]
+        versions = []
+        for number in (version["version"] for version in dataset.versions()):
+            # A commit that adds a column or an index names none.
+            if properties := dataset.read_transaction(number).transaction_properties:
+                rows = sort_rows(dataset.checkout_version(number).to_table().to_pylist())
+                versions.append((int(properties["headrace.version"]), rows))
+        return versions
     table = StaticTable.from_metadata(str(target))
     return [
         (

@@ -49,7 +49,7 @@ class FileCopier:
         with suppress(ObjectNotFoundError):
             return read_receipt(self._target, receipt_path)
         with open_file(self._table, source_path) as file:
-            source = SourceFile(file, self._task.schema)
+            source = SourceFile(f"{self._table.uri}/{source_path}", file, self._task.schema)
             try:
                 copy = self._write_copy(source)
             except VectorLengthError:

@@ -15,7 +15,12 @@ from headrace.export.formats import load_format
 from headrace.export.formats.base import ForeignWriteError, Listing
 from headrace.export.records import CopyTask, ExportRecord, ExportSchema, Receipt
 from headrace.export.source_file import build_arrow_schema
-from headrace.export.table_version import TableVersion, build_next_record, load_table_version
+from headrace.export.table_version import (
+    TableVersion,
+    build_next_record,
+    find_added_columns,
+    load_table_version,
+)
 from headrace.export.vectors import list_vector_columns, merge_lengths, sample_lengths
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import is_object_store
@@ -88,6 +93,7 @@ class Exporter:
         while (record := records.load_record(self._target)) is None:
             info = next(iter(self._list_target().values()), None)
             if info is None:
+                self._check_schema(source)
                 claim = ExportRecord(format=self._format_name, table_id=source.table_id)
                 records.propose_record(self._target, claim)
             elif records.find_last_generation(self._target) is None:
@@ -125,8 +131,8 @@ class Exporter:
         """Delete what neither a retained version uses, nor a later generation can add."""
         if not record.generation:
             return
-        self._format.erase_versions(record, listing)
-        retained_paths = set(map(self._format.build_path, record.list_retained_names()))
+        names = record.list_retained_names() | self._format.erase_versions(record, listing)
+        retained_paths = set(map(self._format.build_path, names))
         directories = (records.STATE_DIRECTORY, self._format.build_path("").rpartition("/")[0])
         garbage = {
             path: name
@@ -145,6 +151,7 @@ class Exporter:
         self, record: ExportRecord, source: TableVersion, listing: Listing
     ) -> None:
         """Copy the files of `source` and propose its record, unless a vacuum has deleted one."""
+        self._check_schema(source)
         if not record.generation:
             self._target.delete([probe_put_if_absent(self._target)])
         self._vector_lengths |= record.vector_lengths
@@ -166,7 +173,6 @@ class Exporter:
     ) -> ExportRecord | None:
         """Return the next record if all files of `source` have a copy. Otherwise, copy them."""
         schema = self._infer_schema(source)
-        self._format.check_schema(build_arrow_schema(schema))
         task = CopyTask(
             table_uri=self._table.uri,
             target_uri=self._target.uri,
@@ -174,7 +180,10 @@ class Exporter:
             generation=record.generation + 1,
             schema=schema,
         )
-        reusable = record.copies if schema == record.schema else {}
+        added_columns = find_added_columns(record.schema, schema)
+        if added_columns and not self._format.can_add_columns:
+            added_columns = None
+        reusable = {} if added_columns is None else record.copies
         copies = {path: reusable[path] for path in source.paths if path in reusable}
         new_paths = [path for path in source.paths if path not in copies]
         self.copied_paths = set(new_paths)
@@ -201,6 +210,7 @@ class Exporter:
             schema,
             copies,
             self._vector_lengths,
+            added_columns=added_columns,
             keeps_versions=self._format.has_versions,
         )
 
@@ -237,6 +247,9 @@ class Exporter:
                 lengths |= self._vector_lengths[path]
         fixed_lengths = {name: lengths[name] for name in sorted(names) if lengths.get(name)}
         return ExportSchema(source.delta_schema, fixed_lengths)
+
+    def _check_schema(self, source: TableVersion) -> None:
+        self._format.check_schema(build_arrow_schema(ExportSchema(source.delta_schema)))
 
     def _list_target(self) -> Listing:
         return {info.path: info for info in self._target.list_objects("")}

@@ -33,7 +33,7 @@ VARIABLE_LENGTH = 0
 class ExportSchema(Struct, frozen=True):
     """The columns of all files of one generation."""
 
-    # A Delta schema without any attribute that leaves the types unchanged.
+    # A Delta schema with only the types, and which columns have had no value so far.
     delta_schema: str = ""
     # The columns that become lists of a fixed size.
     vector_lengths: dict[str, int] = {}
@@ -72,8 +72,12 @@ class ExportRecord(Struct, frozen=True, kw_only=True):
     generation: int = 0
     table_version: int = -1
     deletion_marker: str = ""
+    follows_deletion: bool = False
     schema: ExportSchema = ExportSchema()
+    # Whether the schema has changed so that all files are new.
     has_new_schema: bool = False
+    # Otherwise, the columns that are new or have their first type. Earlier files have no value.
+    added_columns: list[str] = []
     # By the path of the data file in the table.
     copies: dict[str, FileCopy] = {}
     vector_lengths: dict[str, dict[str, int]] = {}

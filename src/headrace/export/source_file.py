@@ -2,8 +2,7 @@
 
 import shutil
 from collections.abc import Iterator
-from functools import cached_property
-from typing import IO
+from pathlib import Path
 
 import pyarrow as pa
 
@@ -27,15 +26,19 @@ class SourceFile:
         vector_lengths: The lengths of the lists that `iterate_rows` has read so far.
     """
 
-    def __init__(self, file: data_files.DataFileReader, schema: ExportSchema) -> None:
+    def __init__(self, uri: str, file: data_files.DataFileReader, schema: ExportSchema) -> None:
+        self.schema = build_arrow_schema(schema)
         self.row_count: int = file.metadata.num_rows
         self.vector_lengths: dict[str, int] = {}
+        self._uri = uri
         self._file = file
         self._export_schema = schema
 
-    @cached_property
-    def schema(self) -> pa.Schema:
-        return build_arrow_schema(self._export_schema)
+    def omit_missing_columns(self) -> None:
+        """Remove the columns from `schema` that the file does not store."""
+        stored_fields = self._file.schema_arrow
+        names = {field.name for field in stored_fields if not pa.types.is_null(field.type)}
+        self.schema = pa.schema(field for field in self.schema if field.name in names)
 
     @property
     def needs_conversion(self) -> bool:
@@ -43,16 +46,20 @@ class SourceFile:
         is_legacy = any(column.physical_type == "INT96" for column in self._file.schema)
         return is_legacy or self._file.schema_arrow != self.schema
 
-    def copy_bytes(self, sink: IO[bytes]) -> None:
+    def copy_bytes(self, local_path: Path) -> None:
+        if self._uri.startswith("/"):
+            shutil.copyfile(self._uri, local_path)  # The kernel copies it.
+            return
         self._file.source.seek(0)
-        shutil.copyfileobj(self._file.source, sink, data_files.BATCH_BYTES)
+        with local_path.open("wb") as sink:
+            shutil.copyfileobj(self._file.source, sink, data_files.BATCH_BYTES)
 
     def iterate_rows(self) -> Iterator[pa.Table]:
         """Yield the rows with `schema`, or raise `VectorLengthError`."""
         delta_schema = self._export_schema.delta_schema
         file_schema = data_files.build_file_schema(delta_schema)
         vector_names = list_vector_columns(file_schema)
-        for batch in data_files.iterate_rows(self._file):
+        for batch in self._iterate_batches():
             rows = pa.Table.from_batches([batch])
             rows = data_files.conform_rows(rows, delta_schema, file_schema)
             lengths = measure_lengths(rows, vector_names)
@@ -60,4 +67,13 @@ class SourceFile:
             for name, length in self._export_schema.vector_lengths.items():
                 if lengths.get(name, length) != length:
                     raise VectorLengthError(name)
-            yield rows.cast(self.schema) if self._export_schema.vector_lengths else rows
+            yield rows.select(self.schema.names).cast(self.schema)
+
+    def _iterate_batches(self) -> Iterator[pa.RecordBatch]:
+        if not self._uri.startswith("/"):
+            yield from data_files.iterate_rows(self._file)
+            return
+        # Arrow reads its own file without the GIL, for which the threads would otherwise wait.
+        with pa.OSFile(self._uri) as file:
+            reader = data_files.DataFileReader(file, metadata=self._file.metadata)
+            yield from data_files.iterate_rows(reader)

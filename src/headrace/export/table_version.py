@@ -2,7 +2,6 @@
 
 import time
 from dataclasses import dataclass
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -11,7 +10,7 @@ from headrace.table.commit.records import DELETION_TRANSACTION, REPLACEMENT_COUN
 from headrace.table.delta.actions import FORMAT_VERSION_PROPERTY
 from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.table_store import TableStore
-from headrace.table.schema.column_types import get_stored_type
+from headrace.table.schema.column_types import VOID, get_stored_type
 from headrace.table.schema.table_schema import Schema, decode_schema, encode_schema
 
 # How long the readers of a version of the target can continue after it was replaced.
@@ -33,13 +32,34 @@ def load_table_version(table: TableStore) -> TableVersion:
     log = DeltaLog(table, is_columnar=True)
     log.refresh()
     metadata, state = log.get_metadata(), log.state
-    columns: Any = get_stored_type(decode_schema(metadata.schema_string).columns)
+    columns = {
+        name: column if column == VOID else get_stored_type(column)
+        for name, column in decode_schema(metadata.schema_string).columns.items()
+    }
     if int(metadata.configuration[FORMAT_VERSION_PROPERTY]) >= 4:
         marker = f"deletion {state.transactions.get(DELETION_TRANSACTION)}"
     else:  # Its log does not distinguish a deletion from a replacement.
         marker = f"replacement {metadata.configuration.get(REPLACEMENT_COUNT_PROPERTY)}"
     paths = sorted(state.iterate_active_paths())
     return TableVersion(metadata.id, state.version, encode_schema(Schema(columns)), marker, paths)
+
+
+def find_added_columns(old: ExportSchema, new: ExportSchema) -> list[str] | None:
+    """Return the columns to which `new` gives their first type, or None if any other differs."""
+    if not old.delta_schema:
+        return None
+    old_types, new_types = (
+        {
+            name: (column, schema.vector_lengths.get(name))
+            for name, column in decode_schema(schema.delta_schema).columns.items()
+        }
+        for schema in (old, new)
+    )
+    names = [name for name in old_types | new_types if old_types.get(name) != new_types.get(name)]
+    is_addition = all(
+        name in new_types and old_types.get(name, [VOID])[0] == VOID for name in names
+    )
+    return names if is_addition else None
 
 
 def build_next_record(
@@ -49,14 +69,15 @@ def build_next_record(
     copies: dict[str, FileCopy],
     vector_lengths: dict[str, dict[str, int]],
     *,
+    added_columns: list[str] | None,
     keeps_versions: bool,
 ) -> ExportRecord:
     """Return the successor of `previous`, which has `copies` of the files of `source`."""
     generation, now_s = previous.generation + 1, time.time()
     removed_copies = [copy for path, copy in previous.copies.items() if copies.get(path) != copy]
-    has_new_schema = schema != previous.schema
+    follows_deletion = source.deletion_marker != previous.deletion_marker and generation > 1
     retirements = [*previous.retirements, Retirement(generation, now_s, removed_copies)]
-    if has_new_schema or source.deletion_marker != previous.deletion_marker or not keeps_versions:
+    if added_columns is None or follows_deletion or not keeps_versions:
         first_generation = generation
     else:
         expired = [item.generation for item in retirements if item.time_s < now_s - RETENTION_S]
@@ -67,7 +88,9 @@ def build_next_record(
         table_version=source.version,
         deletion_marker=source.deletion_marker,
         schema=schema,
-        has_new_schema=has_new_schema,
+        follows_deletion=follows_deletion,
+        has_new_schema=added_columns is None,
+        added_columns=added_columns or [],
         copies=copies,
         vector_lengths={path: vector_lengths[path] for path in copies if path in vector_lengths},
         removed_copies=removed_copies,

@@ -32,6 +32,8 @@ class TargetFormat(ABC):
 
     # Whether readers can open earlier versions, whose files must then remain.
     has_versions: ClassVar[bool] = True
+    # Whether readers give null for a column that only some files have.
+    can_add_columns: ClassVar[bool] = True
     has_fixed_size_lists: ClassVar[bool] = False
 
     def __init__(self, target: TableStore) -> None:
@@ -59,5 +61,10 @@ class TargetFormat(ABC):
     def check_schema(self, schema: pa.Schema) -> None:  # noqa: B027
         """Raise `TableError` if the format cannot hold `schema`."""
 
-    def erase_versions(self, record: ExportRecord, listing: Listing) -> None:  # noqa: B027
-        """Delete the metadata of the versions before `record.first_generation`."""
+    def erase_versions(self, record: ExportRecord, listing: Listing) -> set[str]:
+        """Delete the metadata of the versions before `record.first_generation`.
+
+        Returns:
+            The names of the copies in versions that the user has pinned.
+        """
+        return set()

@@ -42,6 +42,7 @@ class IcebergFormat(TargetFormat):
         return f"data/{name}.parquet"
 
     def write_file(self, source: SourceFile, local_path: Path) -> None:
+        source.omit_missing_columns()  # Their types can still change.
         write_parquet(source, local_path)
 
     def plan_publication(self, record: ExportRecord, listing: Listing) -> Callable[[], None] | None:
@@ -65,7 +66,7 @@ class IcebergFormat(TargetFormat):
             return None
         return partial(self._target.put, _HINT_PATH, hint)
 
-    def erase_versions(self, record: ExportRecord, listing: Listing) -> None:
+    def erase_versions(self, record: ExportRecord, listing: Listing) -> set[str]:
         generations = {}
         for path in listing:
             if match := _METADATA_PATTERN.fullmatch(path):
@@ -75,6 +76,7 @@ class IcebergFormat(TargetFormat):
         self._target.delete(
             [p for p, item in generations.items() if item < record.first_generation]
         )
+        return set()
 
     def _read_metadata(self, generation: int, listing: Listing) -> TableMetadata | None:
         if not generation:
@@ -96,24 +98,22 @@ class IcebergFormat(TargetFormat):
         metadata = previous or new_table_metadata(
             schema, UNPARTITIONED_PARTITION_SPEC, UNSORTED_SORT_ORDER, self._target.uri, {}
         )
-        if previous and record.has_new_schema:
-            # All files are new, and no earlier snapshot remains, so any type may change.
-            field_ids = itertools.count(previous.last_column_id + 1)
-            schema = assign_fresh_schema_ids(schema, partial(next, field_ids))
-            schema = schema.model_copy(update={"schema_id": previous.current_schema_id + 1})
-        else:
-            schema = metadata.schema()
+        schema = _evolve_schema(previous, schema, record) if previous else metadata.schema()
         earlier = [
             item for item in metadata.snapshots if item.snapshot_id >= record.first_generation
         ]
+        schema_ids = {item.schema_id for item in earlier} - {schema.schema_id}
         time_ms = max(round(time.time() * 1000), metadata.last_updated_ms + 1)
         snapshots = [*earlier, self._write_snapshot(record, schema, time_ms)]
         fields = {
             "location": self._target.uri,
             "last_updated_ms": time_ms,
-            "last_column_id": schema.highest_field_id,
+            "last_column_id": max(metadata.last_column_id, schema.highest_field_id),
             "last_sequence_number": record.generation,
-            "schemas": [schema],
+            "schemas": [
+                *(item for item in metadata.schemas if item.schema_id in schema_ids),
+                schema,
+            ],
             "current_schema_id": schema.schema_id,
             "snapshots": snapshots,
             "current_snapshot_id": record.generation,
@@ -224,6 +224,20 @@ class _AvroFile(OutputFile):  # type: ignore[misc]
 
     def close(self) -> None:
         self._put(self._buffer.getvalue())
+
+
+def _evolve_schema(previous: TableMetadata, columns: Schema, record: ExportRecord) -> Schema:
+    """Give new field ids to those of `columns` that no remaining file has with its old type."""
+    if not (record.has_new_schema or record.added_columns):
+        return previous.schema()
+    old_fields = {} if record.has_new_schema else {f.name: f for f in previous.schema().fields}
+    field_ids = itertools.count(previous.last_column_id + 1)
+    fields = []
+    for field in assign_fresh_schema_ids(columns, partial(next, field_ids)).fields:
+        old_field = old_fields.get(field.name, field)
+        is_retyped = field.name in record.added_columns and old_field.field_type != field.field_type
+        fields.append(field if is_retyped else old_field)
+    return Schema(*fields, schema_id=previous.current_schema_id + 1)
 
 
 def _build_metadata_path(generation: int) -> str:

@@ -1,28 +1,34 @@
 """A Lance dataset with one fragment for each data file."""
 
+import logging
 import shutil
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Final
 
 import lance
 import pyarrow as pa
 from lance.file import LanceFileWriter
-from lance.fragment import DataFile, FragmentMetadata, write_fragments
+from lance.fragment import DataFile, FragmentMetadata
 
-from headrace.errors import StorageError
+from headrace.errors import StorageError, TableError
 from headrace.export.formats.base import ForeignWriteError, Listing, TargetFormat
-from headrace.export.records import ExportRecord, FileCopy
+from headrace.export.formats.lance_indexes import LANCE_ERRORS, list_stale_indexes, rebuild_index
+from headrace.export.records import ExportRecord, FileCopy, find_name
 from headrace.export.source_file import SourceFile, build_arrow_schema
 from headrace.storage.store import get_delta_location
 from headrace.storage.uri import redact_text
 from headrace.units import MIB
 
-_FILE_VERSION = "2.1"
+logger = logging.getLogger(__name__)
+
+_FILE_VERSION: Final = "2.1"
 _SUFFIX = ".lance"
-# What the writer buffers for all columns together. By default, each column has 8 MiB.
-_CACHE_BYTES = 16 * MIB
+# The writer's buffers. With its default of 8 MiB per column, a page leaves the CPU's cache before
+# it is encoded, which doubles the time.
+_COLUMN_CACHE_BYTES, _MAX_CACHE_BYTES = MIB, 32 * MIB
 _GENERATION_PROPERTY = "headrace.generation"
 _VERSION_PROPERTY = "headrace.version"
 
@@ -33,6 +39,15 @@ class LanceFormat(TargetFormat):
     def build_path(self, name: str) -> str:
         return f"data/{name}{_SUFFIX}"
 
+    def check_schema(self, schema: pa.Schema) -> None:
+        if _find_schema_error(schema):
+            for field in schema:
+                if error := _find_schema_error(pa.schema([field])):
+                    raise TableError(
+                        f"Lance cannot hold column {field.name!r}: {error}. Write a table in which "
+                        "the column has another name."
+                    )
+
     def write_file(self, source: SourceFile, local_path: Path) -> None:
         # Lance writes to a temporary name of its own, which must be recognizable as garbage.
         directory = local_path.with_name(f"{local_path.name}.d")
@@ -41,7 +56,7 @@ class LanceFormat(TargetFormat):
             writer = LanceFileWriter(
                 str(directory / "rows"),
                 source.schema,
-                data_cache_bytes=_CACHE_BYTES,
+                data_cache_bytes=min(len(source.schema) * _COLUMN_CACHE_BYTES, _MAX_CACHE_BYTES),
                 version=_FILE_VERSION,
             )
             for rows in source.iterate_rows():
@@ -52,16 +67,35 @@ class LanceFormat(TargetFormat):
             shutil.rmtree(directory, ignore_errors=True)
 
     def plan_publication(self, record: ExportRecord, listing: Listing) -> Callable[[], None] | None:
-        if not any(path.startswith("_versions/") for path in listing):
+        if not any(path.endswith(".manifest") for path in listing):
             if record.generation > 1:
                 raise ForeignWriteError(self._target, "it has deleted _versions/")
-            return partial(self._commit, record, None, {}) if record.generation else None
-        try:
+            return partial(self._overwrite, record, None) if record.generation else None
+        with self._translate_errors():
+            step = self._plan_step(record, listing, self._open_dataset())
+        return step and self._translate_errors()(step)
+
+    def erase_versions(self, record: ExportRecord, listing: Listing) -> set[str]:
+        with self._translate_errors():
             dataset = self._open_dataset()
-        except StorageError:
-            if record.generation == 1 and not any(path.endswith(".manifest") for path in listing):
-                return partial(self._commit, record, None, {})  # The first commit was interrupted.
-            raise
+            versions = _list_versions(dataset)
+            commits = _iterate_commits(dataset)
+            first = next((item for item, number in commits if number <= record.first_generation), 0)
+            if record.follows_deletion:
+                while first < dataset.version and (
+                    first not in versions or list_stale_indexes(dataset.checkout_version(first))
+                ):
+                    first += 1
+            if expired_versions := [version for version in versions if version < first]:
+                dataset.cleanup_old_versions(
+                    versions=expired_versions, error_if_tagged_old_versions=False
+                )
+            return self._list_pinned_names(record, dataset)
+
+    def _plan_step(
+        self, record: ExportRecord, listing: Listing, dataset: lance.LanceDataset
+    ) -> Callable[[], None] | None:
+        """Foreign writes show in the content, because a user's cleanup can delete any commit."""
         fragments: dict[str, FragmentMetadata] = {}
         for fragment in (item.metadata for item in dataset.get_fragments()):
             name = fragment.files[0].path.removesuffix(_SUFFIX)
@@ -69,102 +103,153 @@ class LanceFormat(TargetFormat):
             if has_changes or name in fragments:
                 raise ForeignWriteError(self._target, f"it has changed fragment {fragment.id}")
             fragments[name] = fragment
+        schema = build_arrow_schema(record.schema) if record.generation else pa.schema([])
+        # Added columns are last in Lance, and sorted in the table.
+        changed_names = {field.name for field in {*schema} ^ {*dataset.schema}}
         names = {copy.name for copy in record.copies.values()}
-        has_schema = record.generation and dataset.schema == build_arrow_schema(record.schema)
-        if has_schema and fragments.keys() == names:
+        if not changed_names and fragments.keys() == names:
             if missing_paths := {self.build_path(name) for name in names} - listing.keys():
                 raise ForeignWriteError(self._target, f"it has deleted {min(missing_paths)!r}")
-            return None
+            stale_names = list_stale_indexes(dataset) if record.follows_deletion else []
+            return partial(rebuild_index, dataset, stale_names[0]) if stale_names else None
         names ^= {copy.name for copy in (*record.list_added_copies(), *record.removed_copies)}
-        is_previous = fragments.keys() == names and (has_schema or record.has_new_schema)
-        _, last_generation = next(self._iterate_commits(dataset), (0, 0))
-        if not is_previous or record.generation <= max(1, last_generation):
+        has_schema = record.has_new_schema or changed_names.issubset(record.added_columns)
+        _, last_generation = next(_iterate_commits(dataset), (0, 0))
+        if not (has_schema and fragments.keys() == names) or record.generation <= max(
+            1, last_generation
+        ):
             finding = f"version {dataset.version} has other fragments or columns than the export"
             raise ForeignWriteError(self._target, finding)
-        return partial(self._commit, record, dataset.version, fragments)
+        if record.has_new_schema or not fragments:
+            return partial(self._overwrite, record, dataset)
+        if retyped_names := changed_names.intersection(dataset.schema.names):
+            return partial(dataset.drop_columns, sorted(retyped_names))
+        if changed_names:
+            return partial(dataset.add_columns, list(map(schema.field, sorted(changed_names))))
+        return partial(self._update, record, dataset, fragments)
 
-    def erase_versions(self, record: ExportRecord, listing: Listing) -> None:
-        dataset = self._open_dataset()
-        commits = self._iterate_commits(dataset)
-        first_version = next(
-            (version for version, generation in commits if generation <= record.first_generation), 0
+    def _overwrite(self, record: ExportRecord, dataset: lance.LanceDataset | None) -> None:
+        with self._translate_errors():
+            schema = build_arrow_schema(record.schema)
+            template = _write_sample(schema).get_fragments()[0].metadata.files[0]
+            fragments = _build_fragments(template, record.list_added_copies())
+            index_names = (
+                [index.name for index in dataset.describe_indices()] if dataset is not None else []
+            )
+            self._commit(record, dataset, lance.LanceOperation.Overwrite(schema, fragments))
+        if index_names:
+            logger.warning(
+                "a column has changed its type, so the export has replaced all rows of %s. Create "
+                "its indexes again: %s",
+                self._target.display_uri,
+                ", ".join(index_names),
+            )
+
+    def _update(
+        self,
+        record: ExportRecord,
+        dataset: lance.LanceDataset,
+        fragments: dict[str, FragmentMetadata],
+    ) -> None:
+        new_fragments = []
+        if copies := record.list_added_copies():
+            template = DataFile.create(dataset, copies[0].name + _SUFFIX)
+            new_fragments = _build_fragments(template, copies)
+        # Lance rebases a commit unless another one has touched the same fragment. Without one in
+        # common, two exports would both add theirs. Unlike Overwrite, Update keeps the indexes.
+        removed_ids = [fragments[copy.name].id for copy in record.removed_copies]
+        operation = lance.LanceOperation.Update(
+            removed_fragment_ids=removed_ids,
+            updated_fragments=[] if removed_ids else [fragments[min(fragments)]],
+            new_fragments=new_fragments,
         )
-        if versions := [item for item in self._list_versions(dataset) if item < first_version]:
-            self._call_lance(dataset.cleanup_old_versions, versions=versions)
-
-    def _iterate_commits(self, dataset: lance.LanceDataset) -> Iterator[tuple[int, int]]:
-        """Yield the version and generation of each export's commit, from the last one."""
-        for version in sorted(self._list_versions(dataset), reverse=True):
-            transaction = self._call_lance(dataset.read_transaction, version)
-            properties = (transaction and transaction.transaction_properties) or {}
-            if _GENERATION_PROPERTY in properties:
-                yield version, int(properties[_GENERATION_PROPERTY])
-
-    def _list_versions(self, dataset: lance.LanceDataset) -> list[int]:
-        versions = (item["version"] for item in self._call_lance(dataset.version_refs))
-        return [version for version in versions if version <= dataset.version]
+        self._commit(record, dataset, operation)
 
     def _commit(
-        self, record: ExportRecord, read_version: int | None, fragments: dict[str, FragmentMetadata]
+        self,
+        record: ExportRecord,
+        dataset: lance.LanceDataset | None,
+        operation: lance.LanceOperation.BaseOperation,
     ) -> None:
-        schema = build_arrow_schema(record.schema)
-        new_fragments = _build_fragments(schema, record.list_added_copies())
-        operation: lance.LanceOperation.BaseOperation
-        if record.has_new_schema or not fragments:
-            operation = lance.LanceOperation.Overwrite(schema, new_fragments)
-        else:
-            # Lance rebases a commit unless another one has touched the same fragment. Without one
-            # in common, two exports would both add theirs. Unlike Overwrite, this keeps indexes.
-            removed_ids = [fragments[copy.name].id for copy in record.removed_copies]
-            operation = lance.LanceOperation.Update(
-                removed_fragment_ids=removed_ids,
-                updated_fragments=[] if removed_ids else [fragments[min(fragments)]],
-                new_fragments=new_fragments,
-            )
         properties = {
             _GENERATION_PROPERTY: str(record.generation),
             _VERSION_PROPERTY: str(record.table_version),
         }
-        transaction = lance.Transaction(
-            read_version or 0, operation, transaction_properties=properties
-        )
+        read_version = 0 if dataset is None else dataset.version
+        transaction = lance.Transaction(read_version, operation, transaction_properties=properties)
         url, options = get_delta_location(self._target.uri)
         # With retries, Overwrite would replace whatever version is the latest.
-        commit = lance.LanceDataset.commit
-        self._call_lance(commit, url, transaction, storage_options=options, max_retries=0)
+        lance.LanceDataset.commit(url, transaction, storage_options=options, max_retries=0)
+
+    def _list_pinned_names(self, record: ExportRecord, dataset: lance.LanceDataset) -> set[str]:
+        """Return the files of all tags and branches, unless they may have deleted rows."""
+        references: dict[str, str | tuple[str, None]] = {
+            **{f"tag {name!r}": name for name in dataset.tags.list()},
+            **{f"branch {name!r}": (name, None) for name in dataset.branches.list()},
+        }
+        pinned_names: set[str] = set()
+        for description, reference in references.items():
+            pinned = dataset.checkout_version(reference)
+            files = (file for item in pinned.get_fragments() for file in item.metadata.files)
+            names = set(filter(None, (find_name(file.path) for file in files)))
+            is_erased = not names <= record.list_retained_names() or list_stale_indexes(pinned)
+            if record.follows_deletion and is_erased:
+                raise TableError(
+                    f"{self._target.display_uri} is current, but its {description} keeps a version "
+                    "from before a deletion. Delete that with Lance, and export again to erase it."
+                )
+            pinned_names |= names
+        return pinned_names
 
     def _open_dataset(self) -> lance.LanceDataset:
         url, options = get_delta_location(self._target.uri)
-        dataset: lance.LanceDataset = self._call_lance(lance.dataset, url, storage_options=options)
-        return dataset
+        return lance.dataset(url, storage_options=options)
 
-    def _call_lance(self, function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
         try:
-            return function(*args, **kwargs)
-        except (OSError, ValueError, RuntimeError) as error:
+            yield
+        except LANCE_ERRORS as error:
             reason = redact_text(str(error))
             raise StorageError(f"Lance failed on {self._target.display_uri}: {reason}") from error
 
 
-def _build_fragments(schema: pa.Schema, copies: list[FileCopy]) -> list[FragmentMetadata]:
-    # Which fields have a column depends on the file version, so Lance derives that from a sample.
-    sample = pa.table([pa.nulls(1, field.type) for field in schema], schema=schema)
-    [template] = write_fragments(
-        sample, "memory://sample", mode="create", data_storage_version=_FILE_VERSION
-    )[0].files
+def _iterate_commits(dataset: lance.LanceDataset) -> Iterator[tuple[int, int]]:
+    """Yield the version and generation of each export's commit, from the last one."""
+    for version in sorted(_list_versions(dataset), reverse=True):
+        transaction = dataset.read_transaction(version)
+        properties = (transaction and transaction.transaction_properties) or {}
+        if _GENERATION_PROPERTY in properties:
+            yield version, int(properties[_GENERATION_PROPERTY])
+
+
+def _list_versions(dataset: lance.LanceDataset) -> list[int]:
+    versions = (item["version"] for item in dataset.version_refs())
+    return [version for version in versions if version <= dataset.version]
+
+
+def _write_sample(schema: pa.Schema) -> lance.LanceDataset:
+    """Return a dataset in memory, which shows how Lance assigns the fields to columns."""
+    row = pa.table([pa.nulls(1, field.type) for field in schema], schema=schema)
+    return lance.write_dataset(row, "memory://", data_storage_version=_FILE_VERSION)
+
+
+def _find_schema_error(schema: pa.Schema) -> str:
+    try:
+        _write_sample(schema).to_table()
+    except LANCE_ERRORS as error:
+        return str(error).partition(", /")[0]  # The location in Lance's source follows.
+    return ""
+
+
+def _build_fragments(template: DataFile, copies: list[FileCopy]) -> list[FragmentMetadata]:
+    """All `copies` have the columns of `template`."""
+    versions = (template.file_major_version, template.file_minor_version)
+    columns = (template.fields, template.column_indices)
     return [
         FragmentMetadata(
             id=0,
-            files=[
-                DataFile(
-                    copy.name + _SUFFIX,
-                    template.fields,
-                    template.column_indices,
-                    template.file_major_version,
-                    template.file_minor_version,
-                    copy.size_bytes,
-                )
-            ],
+            files=[DataFile(copy.name + _SUFFIX, *columns, *versions, copy.size_bytes)],
             physical_rows=copy.row_count,
         )
         for copy in copies

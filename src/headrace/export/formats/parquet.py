@@ -11,6 +11,7 @@ from headrace.table.writing.data_file import open_parquet_writer
 
 class ParquetFormat(DirectoryFormat):
     suffix = ".parquet"
+    can_add_columns = False
 
     def write_file(self, source: SourceFile, local_path: Path) -> None:
         write_parquet(source, local_path)
@@ -19,8 +20,7 @@ class ParquetFormat(DirectoryFormat):
 def write_parquet(source: SourceFile, local_path: Path) -> None:
     """Copy the bytes of `source`, with their checksums, unless it lacks a column of the schema."""
     if not source.needs_conversion:
-        with local_path.open("wb") as file:
-            source.copy_bytes(file)
+        source.copy_bytes(local_path)
         return
     with (
         pa.OSFile(str(local_path), "wb") as sink,
