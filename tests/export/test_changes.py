@@ -170,6 +170,15 @@ def test_lance_reference_keeps_its_version_until_a_deletion(table, target, kind,
     assert not any(b"withdrawn" in data for data in read_files(target).values())
 
 
+def test_moved_target_gets_its_new_paths_without_a_copy(tmp_path, table, target):
+    hr.export_table(table, tmp_path / "earlier", "iceberg")
+    (tmp_path / "earlier").rename(target)
+
+    assert hr.export_table(table, target, "iceberg").copied_count == 0
+
+    assert [rows for _, rows in read_versions(target, "iceberg")] == [read_table(table)]
+
+
 def test_duckdb_reads_a_parquet_export_with_a_glob(table, target):
     hr.export_table(table, target, "parquet")
 

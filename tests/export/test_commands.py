@@ -9,6 +9,8 @@ from pyiceberg.table import StaticTable
 
 import headrace as hr
 from headrace.storage.store import get_delta_location, open_store
+from headrace.table.maintenance.compaction import compact_table
+from headrace.table.maintenance.vacuum import vacuum_table
 from tests.support.commands import HEADRACE_COMMAND, run_headrace
 from tests.support.exports import FORMATS, read_export, read_table, sort_rows
 from tests.support.table_runs import TWO_ROWS, run_job
@@ -51,6 +53,35 @@ def test_corrupt_file_fails_an_export_on_a_cluster_and_is_named(cluster, tmp_pat
 
     with pytest.raises(hr.HeadraceError, match=path.name):
         hr.export_table(table, tmp_path / "target", "parquet", client=cluster.client)
+
+
+def test_target_that_the_cluster_does_not_share_is_refused(tmp_path, monkeypatch):
+    run_job(table := tmp_path / "table", {"a": TWO_ROWS})
+    (directory := tmp_path / "client").mkdir()
+    (tmp_path / "cluster").mkdir()
+    # The path leads to the working directory of each process.
+    monkeypatch.chdir(tmp_path / "cluster")
+    with hr.LocalCluster(memory="768MiB", cpus=1) as cluster:
+        monkeypatch.chdir(directory)
+
+        with pytest.raises(hr.HeadraceError, match="is another directory on the cluster"):
+            hr.export_table(table, "/proc/self/cwd/target", "parquet", client=cluster.client)
+
+
+def test_cluster_export_continues_after_a_vacuum_of_its_files(cluster, tmp_path):
+    run_job(table := tmp_path / "table", dict.fromkeys("abcdefg", TWO_ROWS))
+
+    def replace_files(copied_count, total_count):
+        if (copied_count, total_count) == (0, 3):
+            compact_table(str(table))
+            vacuum_table(str(table), retention_hours=0)
+
+    result = hr.export_table(
+        table, tmp_path / "target", "lance", client=cluster.client, on_progress=replace_files
+    )
+
+    assert result.file_count == 1
+    assert read_export(tmp_path / "target", "lance") == read_table(table)
 
 
 def test_command_reports_a_refusal_without_a_traceback(tmp_path):

@@ -13,7 +13,14 @@ import pytest
 import headrace as hr
 from headrace.errors import TableError
 from headrace.table.maintenance.compaction import compact_table
-from tests.support.exports import read_export, read_files, read_samples, read_table, read_versions
+from tests.support.exports import (
+    FORMATS,
+    read_export,
+    read_files,
+    read_samples,
+    read_table,
+    read_versions,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -232,3 +239,27 @@ def test_lance_indexes_lose_the_rows_of_a_deleted_input(write_rows, tmp_path, is
     hr.delete_inputs(table, ["kept", "later"])
     hr.export_table(table, target, "lance")
     assert not any(vectors[0, 5].tobytes() in data for data in read_files(target).values())
+
+
+@pytest.mark.parametrize("format_name", FORMATS)
+def test_flipped_bit_fails_the_export_and_names_the_file(write_rows, tmp_path, format_name):
+    vectors = np.random.default_rng(0).normal(size=(300, 512)).astype(np.float32)
+    table = write_rows({"a": [{"embedding": vector, "text": "é" * 2000} for vector in vectors]})
+    hr.export_table(table, tmp_path / "intact", format_name)
+    [path] = table.glob("_data/*/*.parquet")
+    data = bytearray(path.read_bytes())
+    data[data.index(vectors[-1, :4].tobytes())] ^= 1
+    path.write_bytes(data)
+
+    with pytest.raises(TableError, match=path.name):
+        hr.export_table(table, tmp_path / "target", format_name)
+
+
+def test_converted_parquet_file_keeps_half_precision_values_small(write_rows, tmp_path):
+    vectors = np.random.default_rng(0).normal(size=(2000, 512)).astype(np.float16)
+    write_rows({"a": [{"embedding": vector} for vector in vectors]})
+    table = write_rows({"b": [{"added": 1}]})
+
+    hr.export_table(table, tmp_path / "target", "parquet")
+
+    assert sum(map(len, read_files(tmp_path / "target").values())) < 2.5 * vectors.size

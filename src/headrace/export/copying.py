@@ -15,10 +15,18 @@ from typing import TYPE_CHECKING, Any
 
 from headrace.errors import TableError
 from headrace.export.formats import load_format
-from headrace.export.records import JOB_DIRECTORY, CopyTask, FileCopy, Receipt, build_name
+from headrace.export.records import (
+    JOB_DIRECTORY,
+    CopyTask,
+    FileCopy,
+    Receipt,
+    build_name,
+    find_last_generation,
+)
 from headrace.export.source_file import SourceFile, VectorLengthError
-from headrace.storage.failures import ObjectNotFoundError, retry_while_unavailable
+from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, retry_while_unavailable
 from headrace.table.commit.records import decode_object, encode_object
+from headrace.table.delta.layout import LOG_DIRECTORY
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.table.reading.data_files import open_file
 from headrace.table.writing.data_file import translate_disk_errors
@@ -118,9 +126,19 @@ def copy_on_cluster(
     except KeyboardInterrupt:
         job.cancel()
         raise
+    # A worker with an older copy of the target has passed its own check.
+    if not TableStore(job_uri, timeout_s=COMMAND_TIMEOUT_S).list_names(LOG_DIRECTORY):
+        raise StoreAccessError(_describe_unshared_target(task))
     if status.error_count:
         entry = next(TableSnapshot(job_uri).iterate_error_entries())
         raise TableError(f"cannot export {entry['input_id']}: {entry['message']}")
+
+
+def _describe_unshared_target(task: CopyTask) -> str:
+    return (
+        f"{task.target_uri} is another directory on the cluster than on the client. Export to a "
+        "bucket or a shared mount, or without the cluster."
+    )
 
 
 class _CopyStage:
@@ -130,5 +148,7 @@ class _CopyStage:
         self.task = task
 
     def __call__(self, row: dict[str, Any]) -> bool:
+        if find_last_generation(TableStore(self.task.target_uri)) is None:
+            raise StoreAccessError(_describe_unshared_target(self.task))
         FileCopier(self.task).copy_file(row["path"])
         return False

@@ -79,7 +79,7 @@ class Exporter:
                 source = load_table_version(self._table)
                 if source.table_id != first_source.table_id:
                     raise TableError(f"{self._table.display_uri} was replaced during the export")
-                if _is_exported(source, record):
+                if _is_exported(source, record) and record.location == self._format.location:
                     return record
                 first_source = min(first_source, source, key=lambda item: item.version)
                 self._propose_version(record, source, listing)
@@ -211,6 +211,7 @@ class Exporter:
             copies,
             self._vector_lengths,
             added_columns=added_columns,
+            location=self._format.location,
             keeps_versions=self._format.has_versions,
         )
 

@@ -72,6 +72,7 @@ class ExportRecord(Struct, frozen=True, kw_only=True):
     generation: int = 0
     table_version: int = -1
     deletion_marker: str = ""
+    location: str = ""
     follows_deletion: bool = False
     schema: ExportSchema = ExportSchema()
     # Whether the schema has changed so that all files are new.

@@ -9,6 +9,7 @@ import pyarrow as pa
 from headrace.export.records import ExportSchema
 from headrace.export.vectors import fix_lengths, list_vector_columns, measure_lengths, merge_lengths
 from headrace.table.reading import data_files
+from headrace.table.writing.parquet_metadata import check_page_checksums
 
 
 class VectorLengthError(Exception):
@@ -47,12 +48,15 @@ class SourceFile:
         return is_legacy or self._file.schema_arrow != self.schema
 
     def copy_bytes(self, local_path: Path) -> None:
+        """Copy the file and verify the copy, because most readers ignore its checksums."""
         if self._uri.startswith("/"):
             shutil.copyfile(self._uri, local_path)  # The kernel copies it.
-            return
-        self._file.source.seek(0)
-        with local_path.open("wb") as sink:
-            shutil.copyfileobj(self._file.source, sink, data_files.BATCH_BYTES)
+        else:
+            self._file.source.seek(0)
+            with local_path.open("wb") as sink:
+                shutil.copyfileobj(self._file.source, sink, data_files.BATCH_BYTES)
+        with local_path.open("rb") as copy:
+            check_page_checksums(copy, self._file.metadata)
 
     def iterate_rows(self) -> Iterator[pa.Table]:
         """Yield the rows with `schema`, or raise `VectorLengthError`."""

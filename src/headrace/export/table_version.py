@@ -70,6 +70,7 @@ def build_next_record(
     vector_lengths: dict[str, dict[str, int]],
     *,
     added_columns: list[str] | None,
+    location: str,
     keeps_versions: bool,
 ) -> ExportRecord:
     """Return the successor of `previous`, which has `copies` of the files of `source`."""
@@ -77,7 +78,8 @@ def build_next_record(
     removed_copies = [copy for path, copy in previous.copies.items() if copies.get(path) != copy]
     follows_deletion = source.deletion_marker != previous.deletion_marker and generation > 1
     retirements = [*previous.retirements, Retirement(generation, now_s, removed_copies)]
-    if added_columns is None or follows_deletion or not keeps_versions:
+    is_continued = keeps_versions and added_columns is not None and location == previous.location
+    if follows_deletion or not is_continued:
         first_generation = generation
     else:
         expired = [item.generation for item in retirements if item.time_s < now_s - RETENTION_S]
@@ -87,6 +89,7 @@ def build_next_record(
         generation=generation,
         table_version=source.version,
         deletion_marker=source.deletion_marker,
+        location=location,
         schema=schema,
         follows_deletion=follows_deletion,
         has_new_schema=added_columns is None,

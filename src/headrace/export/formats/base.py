@@ -39,6 +39,11 @@ class TargetFormat(ABC):
     def __init__(self, target: TableStore) -> None:
         self._target = target
 
+    @property
+    def location(self) -> str:
+        """The URI that the target's metadata contains, or "" if it has only relative paths."""
+        return ""
+
     @abstractmethod
     def build_path(self, name: str) -> str:
         """Return where a new copy is written. No reader uses it before it is published."""

@@ -38,6 +38,10 @@ _NAME_MAPPING_PROPERTY = "schema.name-mapping.default"
 
 
 class IcebergFormat(TargetFormat):
+    @property
+    def location(self) -> str:
+        return self._target.uri
+
     def build_path(self, name: str) -> str:
         return f"data/{name}.parquet"
 
@@ -106,7 +110,7 @@ class IcebergFormat(TargetFormat):
         time_ms = max(round(time.time() * 1000), metadata.last_updated_ms + 1)
         snapshots = [*earlier, self._write_snapshot(record, schema, time_ms)]
         fields = {
-            "location": self._target.uri,
+            "location": record.location,
             "last_updated_ms": time_ms,
             "last_column_id": max(metadata.last_column_id, schema.highest_field_id),
             "last_sequence_number": record.generation,
@@ -151,9 +155,9 @@ class IcebergFormat(TargetFormat):
             ) as writer:
                 for copy in copies:
                     is_added = get_generation(copy.name) == generation
-                    (writer.add if is_added else writer.existing)(self._build_entry(copy))
+                    (writer.add if is_added else writer.existing)(self._build_entry(record, copy))
                 for copy in record.removed_copies:
-                    writer.delete(self._build_entry(copy))
+                    writer.delete(self._build_entry(record, copy))
             manifests.append(writer.to_manifest_file())
         manifest_list = self._open_avro(record)
         with manifest.write_manifest_list(
@@ -180,10 +184,10 @@ class IcebergFormat(TargetFormat):
             schema_id=schema.schema_id,
         )
 
-    def _build_entry(self, copy: FileCopy) -> manifest.ManifestEntry:
+    def _build_entry(self, record: ExportRecord, copy: FileCopy) -> manifest.ManifestEntry:
         file = manifest.DataFile.from_args(
             content=manifest.DataFileContent.DATA,
-            file_path=f"{self._target.uri}/{self.build_path(copy.name)}",
+            file_path=f"{record.location}/{self.build_path(copy.name)}",
             file_format=manifest.FileFormat.PARQUET,
             partition=Record(),
             record_count=copy.row_count,
@@ -196,7 +200,7 @@ class IcebergFormat(TargetFormat):
 
     def _open_avro(self, record: ExportRecord) -> OutputFile:
         path = f"metadata/{build_name(record.generation)}.avro"
-        return _AvroFile(f"{self._target.uri}/{path}", partial(self._target.put, path))
+        return _AvroFile(f"{record.location}/{path}", partial(self._target.put, path))
 
 
 class _AvroFile(OutputFile):  # type: ignore[misc]
