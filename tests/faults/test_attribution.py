@@ -194,4 +194,6 @@ def test_store_without_put_if_absent_is_refused(s3_cluster, store_proxy):
     store_proxy.ignores_conditions = True
     s3_cluster.submit_job()
     expect_job_failure(s3_cluster, "no atomic put-if-absent")
-    assert all(path.endswith(".probe") for method, path in store_proxy.requests if method == "PUT")
+    paths = [path for method, path in store_proxy.requests if method == "PUT"]
+    names = [path.rpartition("_headrace/")[2] for path in paths if not path.endswith(".probe")]
+    assert names == ["tickets/0000000001", f"results/{s3_cluster.job.job_id}.end"]
