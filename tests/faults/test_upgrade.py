@@ -7,6 +7,7 @@ The table's URI is /proc/self/cwd/table, which can move.
 
 import secrets
 import shutil
+import sys
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
@@ -51,6 +52,8 @@ def resume_jobs(tmp_path):
 
 @pytest.mark.parametrize("release", RELEASES)
 def test_unfinished_job_of_an_earlier_release_resumes(tmp_path, table, release):
+    if release in RELEASES[2:] and sys.version_info[:2] != (3, 11):
+        pytest.skip("these releases saved the stage's bytecode, which is that of Python 3.11")
     with resume_jobs(tmp_path) as jobs:
         status, *queued_statuses = [job.wait(TIMEOUT_S) for job in jobs]
 
