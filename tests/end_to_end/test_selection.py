@@ -84,6 +84,15 @@ def test_next_job_promotes_another_input_after_a_failure(cluster, build_pipeline
     assert read_output_ids(pipeline) == ["b", "f"]
 
 
+def test_error_entry_of_a_replaced_winner_counts_only_as_a_duplicate(cluster, build_pipeline):
+    pipeline = build_pipeline({"id": ["a-bad", "b", "c"], "key": [1, 1, 2]}, unique_by="key")
+    assert run_job(cluster, pipeline) == (1, 1, 0, 1)
+
+    status = cluster.client.submit(pipeline).wait()
+
+    assert (status.committed_count, status.duplicate_count, status.skipped_error_count) == (1, 1, 0)
+
+
 def test_repeated_rows_count_once_if_the_audit_runs_beside_the_job(cluster, build_pipeline):
     input_ids = [f"{index // 2:06}" for index in range(100_002)]
     pipeline = build_pipeline({"id": input_ids, "key": [0] * len(input_ids)}, unique_by="key")

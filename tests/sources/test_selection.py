@@ -217,3 +217,10 @@ def test_invalid_argument_is_refused_by_the_reader(options, message):
     for read in (hr.read_manifest, hr.read_delta):
         with pytest.raises(ConfigurationError, match=message):
             read("inputs", **options)
+
+
+def test_checksum_column_must_be_selected():
+    inputs = hr.read_manifest("inputs", columns=["label"])
+
+    with pytest.raises(ConfigurationError, match="checksum_column='digest' is not among"):
+        inputs.fetch(checksum_column="digest")

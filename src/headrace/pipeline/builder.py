@@ -33,7 +33,7 @@ from headrace.protocol.messages.job import JobSpec, OnChange, StageSpec
 from headrace.protocol.messages.source import FileSource, ResultSource, SourceSpec
 from headrace.protocol.messages.status import JobStatus
 from headrace.sources.listing import matches_pattern
-from headrace.sources.specs import pin_source, require_uri_column
+from headrace.sources.specs import check_selected_column, pin_source, require_uri_column
 from headrace.storage.mounts import identify_root_file_system
 from headrace.storage.uri import is_object_store, is_within, normalize_uri, redact_text
 
@@ -97,6 +97,8 @@ class Pipeline:
         pipeline = replace(self, source=source)._add_stage(stage)
         if checksum_column is None:
             return pipeline
+        if not self.stages:
+            check_selected_column(source, "checksum_column", checksum_column)
         verifier, timeout = ChecksumVerifier(checksum_column), {"timeout_s": stage.timeout_s}
         stage = build_stage("map", verifier, timeout, default_name="verify_checksum")
         return pipeline._add_stage(stage)

@@ -13,7 +13,7 @@ import cloudpickle
 from msgspec.structs import replace
 
 from headrace.batch.pickler import pickle_value
-from headrace.errors import ManifestError
+from headrace.errors import ConfigurationError, ManifestError
 from headrace.protocol.messages.source import (
     DeltaSource,
     ItemSource,
@@ -50,6 +50,16 @@ def require_uri_column(source: SourceSpec) -> SourceSpec:
     if isinstance(source, ManifestSource | DeltaSource):
         return replace(source, requires_uri=True)
     return source
+
+
+def check_selected_column(source: SourceSpec, parameter: str, name: str) -> None:
+    """Raise `ConfigurationError` if the `columns` of `source` omit the column `name`."""
+    if isinstance(source, ManifestSource | DeltaSource):
+        columns = source.selection.columns
+        if columns is not None and name not in (*columns, "input_id", source.id_column):
+            raise ConfigurationError(
+                f"{parameter}={name!r} is not among the reader's columns={list(columns)}; add it"
+            )
 
 
 def build_item_source(

@@ -42,6 +42,7 @@ class JobProgress:
             if allowed_count < len(positions):
                 positions.remove_range(positions[allowed_count], snapshot.input_count)
         earlier_errors = (snapshot.errors | snapshot.stale_errors) - snapshot.job_errors
+        earlier_errors -= snapshot.duplicates
         self._skipped_error_count = max(len(earlier_errors - positions) - moved_count, 0)
         positions.run_optimize()
         self.initial_positions = positions
