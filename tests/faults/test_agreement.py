@@ -25,7 +25,7 @@ def set_release(worker, version):
     if version != "1":
         source = shutil.copytree(Path(hr.__file__).parent, worker.directory / "site" / "headrace")
         (source / "added_module.py").write_text("")
-        worker.extend_python_path(source.parent)
+        worker.environment["PYTHONPATH"] = f"{source.parent}:{worker.environment['PYTHONPATH']}"
 
 
 def get_fault(cluster, worker):
