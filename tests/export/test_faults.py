@@ -149,6 +149,27 @@ def test_export_is_right_after_a_pause_at_each_operation(tmp_path, format_name, 
     assert index > 10
 
 
+@pytest.mark.slow
+def test_concurrent_exports_rebuild_all_indexes_and_leave_no_deleted_id(tmp_path):
+    history, input_ids = History(tmp_path, "lance"), [f"withdrawn-{index}" for index in range(4)]
+    history.run_job(dict.fromkeys([*input_ids, "kept"], TWO_ROWS))
+    history.export()
+    for index in range(5):
+        lance.dataset(history.target).create_scalar_index("input_id", "BTREE", f"index_{index}")
+    # As a killed export leaves it.
+    shutil.copytree(min(history.target.glob("_indices/*")), history.target / "_indices/uncommitted")
+
+    for input_id in input_ids:
+        history.delete_inputs([input_id])
+        with ThreadPoolExecutor(2) as pool:
+            for future in [pool.submit(history.export) for _ in range(2)]:
+                future.result()
+
+        history.check_export()
+        history.assert_erased(input_id)
+    assert lance.dataset(history.target).count_rows("input_id = 'kept'") == 2
+
+
 @pytest.mark.parametrize("format_name", FORMATS)
 def test_export_keeps_the_copies_of_one_that_was_interrupted(tmp_path, format_name):
     history = History(tmp_path, format_name)

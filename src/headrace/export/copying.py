@@ -5,11 +5,10 @@ and shares the work with one that runs at the same time.
 """
 
 import os
-import tempfile
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -25,11 +24,13 @@ from headrace.export.records import (
 )
 from headrace.export.source_file import SourceFile, VectorLengthError
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, retry_while_unavailable
+from headrace.storage.uri import is_object_store
 from headrace.table.commit.records import decode_object, encode_object
 from headrace.table.delta.layout import LOG_DIRECTORY
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.table.reading.data_files import open_file
 from headrace.table.writing.data_file import translate_disk_errors
+from headrace.worker.runtime.scratch import create_scratch_directory
 
 if TYPE_CHECKING:
     from headrace.client.client import Client
@@ -56,20 +57,24 @@ class FileCopier:
         receipt_path = self._task.build_receipt_path(source_path)
         with suppress(ObjectNotFoundError):
             return read_receipt(self._target, receipt_path)
-        with open_file(self._table, source_path) as file:
-            source = SourceFile(f"{self._table.uri}/{source_path}", file, self._task.schema)
+        # A local target stages its own files. A later export deletes an abandoned directory.
+        is_remote = is_object_store(self._target.uri)
+        with (
+            create_scratch_directory(None) if is_remote else nullcontext(Path()) as directory,
+            open_file(self._table, source_path) as file,
+        ):
+            source = SourceFile(source_path, file, self._task)
             try:
-                copy = self._write_copy(source)
+                copy = self._write_copy(source, directory)
             except VectorLengthError:
                 copy = None
         receipt = Receipt(copy, source.vector_lengths)
         self._target.put_if_absent(receipt_path, encode_object(receipt))
         return receipt
 
-    def _write_copy(self, source: SourceFile) -> FileCopy:
+    def _write_copy(self, source: SourceFile, scratch_directory: Path) -> FileCopy:
         name = build_name(self._task.generation)
-        path = self._format.build_path(name)
-        writer = self._target.backend.open_writer(path, Path(tempfile.gettempdir()))
+        writer = self._target.backend.open_writer(self._format.build_path(name), scratch_directory)
         try:
             self._format.write_file(source, writer.local_path)
             size_bytes = writer.local_path.stat().st_size

@@ -5,6 +5,7 @@ process, or end at any point. See journal/export.md.
 """
 
 import shutil
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -31,7 +32,7 @@ from headrace.table.delta.table_store import TableStore, run_concurrently
 CopyFiles = Callable[[CopyTask, list[str], Callable[[int], None]], None]
 
 # Another export can publish the same record, and then erase its predecessor. Each of the two can
-# fail an attempt whose listing was earlier.
+# fail an attempt whose listing was earlier. Any commit in between starts a new count.
 _PUBLICATION_ATTEMPT_COUNT = 3
 
 
@@ -112,7 +113,7 @@ class Exporter:
 
     def _publish_record(self, record: ExportRecord) -> Listing | None:
         """Make the target show `record`, and list it. Return None if there is a later record."""
-        failure_count = 0
+        failure_counts: Counter[frozenset[str]] = Counter()
         while True:
             listing = self._list_target()
             try:
@@ -124,7 +125,8 @@ class Exporter:
                     return listing
                 publish()
             except HeadraceError:
-                if (failure_count := failure_count + 1) == _PUBLICATION_ATTEMPT_COUNT:
+                failure_counts[commits := self._format.list_commits(listing)] += 1
+                if failure_counts[commits] == _PUBLICATION_ATTEMPT_COUNT:
                     raise
 
     def _delete_garbage(self, record: ExportRecord, listing: Listing) -> None:

@@ -134,7 +134,7 @@ def find_last_generation(target: TableStore) -> int | None:
 def load_record(target: TableStore) -> ExportRecord | None:
     """Return the record of the last generation, or None if `target` has none."""
     while (generation := find_last_generation(target)) is not None:
-        path = _build_record_path(generation)
+        path = build_record_path(generation)
         with suppress(ObjectNotFoundError):  # A later generation has replaced it.
             record = decode_object(target.read(path), ExportRecord, f"{target.display_uri}/{path}")
             if record.record_version > _RECORD_VERSION:
@@ -148,17 +148,17 @@ def load_record(target: TableStore) -> ExportRecord | None:
 
 def propose_record(target: TableStore, record: ExportRecord) -> None:
     """Create `record` unless its generation exists. Only `load_record` shows which one counts."""
-    target.put_if_absent(_build_record_path(record.generation), encode_object(record))
+    target.put_if_absent(build_record_path(record.generation), encode_object(record))
 
 
 def delete_earlier_records(target: TableStore, generation: int) -> None:
     generations = _list_generations(target)
-    target.delete([_build_record_path(item) for item in generations if item < generation])
+    target.delete([build_record_path(item) for item in generations if item < generation])
 
 
 def _list_generations(target: TableStore) -> list[int]:
     return [int(name) for name in target.list_names(RECORD_DIRECTORY) if name.isdecimal()]
 
 
-def _build_record_path(generation: int) -> str:
+def build_record_path(generation: int) -> str:
     return f"{RECORD_DIRECTORY}/{generation:08d}"

@@ -1,12 +1,14 @@
 """Reads one data file of the table with the schema of the export, in bounded memory."""
 
+import os
 import shutil
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
 
-from headrace.export.records import ExportSchema
+from headrace.export.records import CopyTask, ExportSchema
 from headrace.export.vectors import fix_lengths, list_vector_columns, measure_lengths, merge_lengths
 from headrace.table.reading import data_files
 from headrace.table.writing.parquet_metadata import check_page_checksums
@@ -27,13 +29,14 @@ class SourceFile:
         vector_lengths: The lengths of the lists that `iterate_rows` has read so far.
     """
 
-    def __init__(self, uri: str, file: data_files.DataFileReader, schema: ExportSchema) -> None:
-        self.schema = build_arrow_schema(schema)
+    def __init__(self, path: str, file: data_files.DataFileReader, task: CopyTask) -> None:
+        self.schema = build_arrow_schema(task.schema)
         self.row_count: int = file.metadata.num_rows
         self.vector_lengths: dict[str, int] = {}
-        self._uri = uri
+        self._uri = f"{task.table_uri}/{path}"
+        self._is_target_local = task.target_uri.startswith("/")
         self._file = file
-        self._export_schema = schema
+        self._export_schema = task.schema
 
     def omit_missing_columns(self) -> None:
         """Remove the columns from `schema` that the file does not store."""
@@ -55,15 +58,19 @@ class SourceFile:
             self._file.source.seek(0)
             with local_path.open("wb") as sink:
                 shutil.copyfileobj(self._file.source, sink, data_files.BATCH_BYTES)
-        with local_path.open("rb") as copy:
+        with local_path.open("rb") as copy, ThreadPoolExecutor(1) as pool:
+            # The disk writes the copy meanwhile. That of a bucket is only temporary.
+            sync = pool.submit(os.fsync, copy.fileno()) if self._is_target_local else None
             check_page_checksums(copy, self._file.metadata)
+            if sync:
+                sync.result()
 
     def iterate_rows(self) -> Iterator[pa.Table]:
         """Yield the rows with `schema`, or raise `VectorLengthError`."""
         delta_schema = self._export_schema.delta_schema
         file_schema = data_files.build_file_schema(delta_schema)
         vector_names = list_vector_columns(file_schema)
-        for batch in self._iterate_batches():
+        for batch in _read_ahead(self._iterate_batches()):
             rows = pa.Table.from_batches([batch])
             rows = data_files.conform_rows(rows, delta_schema, file_schema)
             lengths = measure_lengths(rows, vector_names)
@@ -81,3 +88,12 @@ class SourceFile:
         with pa.OSFile(self._uri) as file:
             reader = data_files.DataFileReader(file, metadata=self._file.metadata)
             yield from data_files.iterate_rows(reader)
+
+
+def _read_ahead(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Decode the next batch while the caller encodes one, so that a small change uses two cores."""
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(next, batches, None)
+        while (batch := future.result()) is not None:
+            future = pool.submit(next, batches, None)
+            yield batch

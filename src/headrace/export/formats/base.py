@@ -63,6 +63,10 @@ class TargetFormat(ABC):
             ForeignWriteError: The target shows neither `record` nor its predecessor.
         """
 
+    def list_commits(self, listing: Listing) -> frozenset[str]:
+        """Return the paths that show the progress of a publication with several commits."""
+        return frozenset()
+
     def check_schema(self, schema: pa.Schema) -> None:  # noqa: B027
         """Raise `TableError` if the format cannot hold `schema`."""
 

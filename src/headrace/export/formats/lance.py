@@ -15,8 +15,13 @@ from lance.fragment import DataFile, FragmentMetadata
 
 from headrace.errors import StorageError, TableError
 from headrace.export.formats.base import ForeignWriteError, Listing, TargetFormat
-from headrace.export.formats.lance_indexes import LANCE_ERRORS, list_stale_indexes, rebuild_index
-from headrace.export.records import ExportRecord, FileCopy, find_name
+from headrace.export.formats.lance_indexes import (
+    is_lance_error,
+    list_stale_indexes,
+    list_unused_index_files,
+    rebuild_index,
+)
+from headrace.export.records import ExportRecord, FileCopy, build_record_path, find_name
 from headrace.export.source_file import SourceFile, build_arrow_schema
 from headrace.storage.store import get_delta_location
 from headrace.storage.uri import redact_text
@@ -66,8 +71,11 @@ class LanceFormat(TargetFormat):
         finally:
             shutil.rmtree(directory, ignore_errors=True)
 
+    def list_commits(self, listing: Listing) -> frozenset[str]:
+        return frozenset(path for path in listing if path.endswith(".manifest"))
+
     def plan_publication(self, record: ExportRecord, listing: Listing) -> Callable[[], None] | None:
-        if not any(path.endswith(".manifest") for path in listing):
+        if not self.list_commits(listing):
             if record.generation > 1:
                 raise ForeignWriteError(self._target, "it has deleted _versions/")
             return partial(self._overwrite, record, None) if record.generation else None
@@ -90,7 +98,14 @@ class LanceFormat(TargetFormat):
                 dataset.cleanup_old_versions(
                     versions=expired_versions, error_if_tagged_old_versions=False
                 )
-            return self._list_pinned_names(record, dataset)
+            pinned_versions = self._open_pinned_versions(record, dataset)
+            if record.follows_deletion:
+                kept = [dataset.checkout_version(item) for item in versions if item >= first]
+                paths = list_unused_index_files([*kept, *pinned_versions], listing)
+                # A later file has no deleted rows, and its index may be under construction.
+                time_s = self._target.stat(build_record_path(record.generation)).modified_s
+                self._target.delete([path for path in paths if listing[path].modified_s <= time_s])
+            return set().union(*map(_list_copy_names, pinned_versions))
 
     def _plan_step(
         self, record: ExportRecord, listing: Listing, dataset: lance.LanceDataset
@@ -181,25 +196,24 @@ class LanceFormat(TargetFormat):
         # With retries, Overwrite would replace whatever version is the latest.
         lance.LanceDataset.commit(url, transaction, storage_options=options, max_retries=0)
 
-    def _list_pinned_names(self, record: ExportRecord, dataset: lance.LanceDataset) -> set[str]:
-        """Return the files of all tags and branches, unless they may have deleted rows."""
+    def _open_pinned_versions(
+        self, record: ExportRecord, dataset: lance.LanceDataset
+    ) -> list[lance.LanceDataset]:
+        """Return the version of each tag and branch, unless one may have deleted rows."""
         references: dict[str, str | tuple[str, None]] = {
             **{f"tag {name!r}": name for name in dataset.tags.list()},
             **{f"branch {name!r}": (name, None) for name in dataset.branches.list()},
         }
-        pinned_names: set[str] = set()
-        for description, reference in references.items():
-            pinned = dataset.checkout_version(reference)
-            files = (file for item in pinned.get_fragments() for file in item.metadata.files)
-            names = set(filter(None, (find_name(file.path) for file in files)))
-            is_erased = not names <= record.list_retained_names() or list_stale_indexes(pinned)
-            if record.follows_deletion and is_erased:
+        versions = {name: dataset.checkout_version(item) for name, item in references.items()}
+        for description, version in versions.items() if record.follows_deletion else ():
+            has_erased_files = not _list_copy_names(version) <= record.list_retained_names()
+            if has_erased_files or list_stale_indexes(version):
                 raise TableError(
-                    f"{self._target.display_uri} is current, but its {description} keeps a version "
-                    "from before a deletion. Delete that with Lance, and export again to erase it."
+                    f"{self._target.display_uri} has version {record.table_version} of the table, "
+                    f"but its {description} keeps a version from before a deletion. Delete that "
+                    "with Lance, and export again to erase it."
                 )
-            pinned_names |= names
-        return pinned_names
+        return list(versions.values())
 
     def _open_dataset(self) -> lance.LanceDataset:
         url, options = get_delta_location(self._target.uri)
@@ -209,7 +223,9 @@ class LanceFormat(TargetFormat):
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except LANCE_ERRORS as error:
+        except BaseException as error:
+            if not is_lance_error(error):
+                raise
             reason = redact_text(str(error))
             raise StorageError(f"Lance failed on {self._target.display_uri}: {reason}") from error
 
@@ -221,6 +237,11 @@ def _iterate_commits(dataset: lance.LanceDataset) -> Iterator[tuple[int, int]]:
         properties = (transaction and transaction.transaction_properties) or {}
         if _GENERATION_PROPERTY in properties:
             yield version, int(properties[_GENERATION_PROPERTY])
+
+
+def _list_copy_names(dataset: lance.LanceDataset) -> set[str]:
+    files = (file for fragment in dataset.get_fragments() for file in fragment.metadata.files)
+    return set(filter(None, (find_name(file.path) for file in files)))
 
 
 def _list_versions(dataset: lance.LanceDataset) -> list[int]:
@@ -237,7 +258,7 @@ def _write_sample(schema: pa.Schema) -> lance.LanceDataset:
 def _find_schema_error(schema: pa.Schema) -> str:
     try:
         _write_sample(schema).to_table()
-    except LANCE_ERRORS as error:
+    except (OSError, ValueError, RuntimeError) as error:
         return str(error).partition(", /")[0]  # The location in Lance's source follows.
     return ""
 

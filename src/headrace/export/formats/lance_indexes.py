@@ -1,6 +1,7 @@
 """Removes deleted rows from Lance's indexes, which otherwise only omit them from results."""
 
 import logging
+from collections.abc import Iterable
 from typing import Any
 
 import lance
@@ -11,7 +12,20 @@ from headrace.storage.uri import redact_text
 
 logger = logging.getLogger(__name__)
 
-LANCE_ERRORS = (OSError, ValueError, RuntimeError)
+
+def is_lance_error(error: BaseException) -> bool:
+    """A panic in Rust, as when a file has been erased meanwhile, has no importable class."""
+    is_panic = type(error).__name__ == "PanicException"
+    return is_panic or isinstance(error, OSError | ValueError | RuntimeError)
+
+
+def list_unused_index_files(versions: list[lance.LanceDataset], paths: Iterable[str]) -> list[str]:
+    """Return the `paths` of indexes that none of `versions` has. Lance keeps uncommitted ones."""
+    indexes = (index for version in versions for index in version.describe_indices())
+    directories = tuple(f"_indices/{item.uuid}/" for index in indexes for item in index.segments)
+    return [
+        path for path in paths if path.startswith("_indices/") and not path.startswith(directories)
+    ]
 
 
 def list_stale_indexes(dataset: lance.LanceDataset) -> list[str]:
@@ -31,7 +45,9 @@ def rebuild_index(dataset: lance.LanceDataset, name: str) -> None:
         _replace_index(dataset, name)
         dataset.checkout_latest()  # type: ignore[no-untyped-call]
         reason = "Lance has kept them" if name in list_stale_indexes(dataset) else ""
-    except (*LANCE_ERRORS, TypeError) as error:
+    except BaseException as error:
+        if not (is_lance_error(error) or isinstance(error, TypeError)):
+            raise
         reason = redact_text(str(error))
     if reason:
         raise TableError(
