@@ -18,7 +18,7 @@ import numpy as np
 
 from headrace.batch.columns import Columns
 from headrace.batch.sequence import extend_path
-from headrace.executor.launcher import DEFAULT_ENVIRONMENT
+from headrace.executor.process.launcher import DEFAULT_ENVIRONMENT
 from headrace.table.writing.writer import BundleWriter
 from headrace.units import GIB, KIB, MIB
 

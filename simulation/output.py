@@ -1,4 +1,4 @@
-"""A model of `headrace.executor.output`: cutting rows into segments and arena blocks."""
+"""A model of `headrace.executor.runners.output`: cutting rows into segments and arena blocks."""
 
 from msgspec.structs import replace
 

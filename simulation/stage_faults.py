@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from headrace.errors import MediaError
-from headrace.executor.classification import CallHistory, is_input_fault
+from headrace.executor.failures.classification import CallHistory, is_input_fault
 from headrace.protocol.messages.failure import Failure
 from simulation.clock import Clock
 from simulation.scenario import Defect

@@ -12,7 +12,7 @@ from headrace.errors import (
     JobFailedError,
     ManifestError,
 )
-from headrace.pipeline.imported_objects import start_recording_imports
+from headrace.pipeline.analysis.imported_objects import start_recording_imports
 
 start_recording_imports()
 

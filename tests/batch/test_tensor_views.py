@@ -1,7 +1,7 @@
 import pytest
 
 from headrace.batch.layout import decode_records, encode_record
-from headrace.executor.isolation import isolate_row
+from headrace.executor.state_checks.isolation import isolate_row
 
 
 def test_row_holds_only_the_elements_of_a_tensor_view():

@@ -6,9 +6,9 @@ import pytest
 
 import headrace as hr
 from headrace.batch.columns import count_rows, validate_batch_output
-from headrace.executor.buffers import BufferPool
-from headrace.executor.isolation import split_record
-from headrace.executor.stacking import prepare_chunks, stack_chunks
+from headrace.executor.runners.buffers import BufferPool
+from headrace.executor.runners.stacking import prepare_chunks, stack_chunks
+from headrace.executor.state_checks.isolation import split_record
 
 COLUMNS = {
     "lists": [[1, 2], [3, 4], [5], []],

@@ -6,13 +6,13 @@ import sys
 
 import pytest
 
-from headrace.executor.allocator import postpone_full_collections
-from headrace.executor.launcher import DEFAULT_ENVIRONMENT
+from headrace.executor.process.allocator import postpone_full_collections
+from headrace.executor.process.launcher import DEFAULT_ENVIRONMENT
 from headrace.units import GIB, MIB
 
 MEASURE_RETAINED_BYTES = """
 import os, sys
-from headrace.executor.allocator import retain_large_blocks
+from headrace.executor.process.allocator import retain_large_blocks
 from headrace.memory.procfs import read_memory_status
 
 retain_large_blocks(int(sys.argv[1]) * len(os.sched_getaffinity(0)))
@@ -24,7 +24,7 @@ print(read_memory_status(os.getpid()).anonymous_bytes - initial_bytes)
 DECODE_LARGE_FRAMES = """
 import os, resource
 import numpy as np
-from headrace.executor.allocator import FrameRetention
+from headrace.executor.process.allocator import FrameRetention
 from headrace.memory.procfs import read_memory_status
 
 retention = FrameRetention(budget_bytes=512 << 20)

@@ -8,9 +8,9 @@ import pytest
 
 import headrace as hr
 from headrace.batch.columns import Columns, iterate_rows
-from headrace.executor.batch_call import BatchCaller, Call
-from headrace.executor.parts import Part
-from headrace.executor.row_order import RowOrderError
+from headrace.executor.runners.batch_call import BatchCaller, Call
+from headrace.executor.runners.parts import Part
+from headrace.executor.state_checks.row_order import RowOrderError
 from headrace.units import MIB
 
 

@@ -5,11 +5,11 @@ import sys
 import pytest
 
 from headrace.errors import MediaError
-from headrace.executor.classification import CallHistory
+from headrace.executor.failures.classification import CallHistory
 
 OBSERVER_SCRIPT = """
 import socket, subprocess, sys
-from headrace.executor.classification import NetworkObserver
+from headrace.executor.failures.classification import NetworkObserver
 from headrace.protocol.status_cell import STATUS_CELL_BYTES, StatusCell
 
 status = StatusCell(memoryview(bytearray(STATUS_CELL_BYTES)), 0)

@@ -1,7 +1,7 @@
 import mmap
 import socket
 
-from headrace.executor.context import ExecutorContext
+from headrace.executor.process.context import ExecutorContext
 from headrace.protocol.messages.executor import (
     AttemptsFailed,
     Configure,

@@ -6,7 +6,7 @@ import sys
 import numpy as np
 import pytest
 
-from headrace.executor.isolation import isolate_row
+from headrace.executor.state_checks.isolation import isolate_row
 from headrace.units import MIB
 
 FRAME_COUNT = 12

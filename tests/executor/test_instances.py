@@ -3,7 +3,7 @@
 import contextlib
 
 import headrace as hr
-from headrace.executor.retries import RetryBudget
+from headrace.executor.failures.retries import RetryBudget
 from headrace.executor.stages import StageChain
 from headrace.pipeline.preview import _unpickle_classes_as_copies
 

@@ -14,7 +14,7 @@ import numpy as np
 import psutil
 import pytest
 
-from headrace.executor.launcher import LaunchError
+from headrace.executor.process.launcher import LaunchError
 from headrace.units import MIB
 from tests.support.gate_executor import start_daemon
 from tests.support.gate_supervisor import (  # noqa: F401

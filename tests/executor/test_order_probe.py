@@ -8,8 +8,8 @@ import pytest
 
 from headrace.batch.columns import validate_batch_output
 from headrace.batch.foreign import find_index_order
-from headrace.executor.order_probe import BatchResult, OrderProbe
-from headrace.executor.row_order import RowOrderError, sample_columns
+from headrace.executor.state_checks.order_probe import BatchResult, OrderProbe
+from headrace.executor.state_checks.row_order import RowOrderError, sample_columns
 
 RANDOM = np.random.default_rng(0)
 NAMES = pd.Series(list("abcd"))

@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 
 from headrace.errors import MediaError
-from headrace.executor import retries
-from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
+from headrace.executor.failures import retries
+from headrace.executor.failures.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.messages.executor import RunTask
 from headrace.storage.failures import StoreAccessError
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from headrace.executor.isolation import copy_reusable_values
+from headrace.executor.state_checks.isolation import copy_reusable_values
 
 
 @pytest.mark.parametrize("length", [1, 50])

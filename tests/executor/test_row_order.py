@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from headrace.batch.columns import validate_batch_output
-from headrace.executor.row_order import RowOrderChecker, RowOrderError, sample_columns
+from headrace.executor.state_checks.row_order import RowOrderChecker, RowOrderError, sample_columns
 
 
 def build_batch(input_ids):

@@ -3,8 +3,8 @@
 import numpy as np
 
 from headrace.batch.columns import Columns
-from headrace.executor.buffers import BufferPool
-from headrace.executor.isolation import find_shared_columns
+from headrace.executor.runners.buffers import BufferPool
+from headrace.executor.state_checks.isolation import find_shared_columns
 from headrace.units import MIB
 
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from headrace.batch.columns import Columns, concatenate_columns, convert_to_columns
-from headrace.executor.buffers import BufferPool
-from headrace.executor.stacking import prepare_chunks, stack_chunks
+from headrace.executor.runners.buffers import BufferPool
+from headrace.executor.runners.stacking import prepare_chunks, stack_chunks
 from headrace.units import MIB
 
 

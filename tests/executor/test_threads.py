@@ -4,7 +4,7 @@ import sys
 
 CODE = """
 import numpy, threadpoolctl
-from headrace.executor.threads import set_thread_count
+from headrace.executor.process.threads import set_thread_count
 for thread_count in (2, 0, 1):
     set_thread_count(thread_count)
     print(threadpoolctl.threadpool_info()[0]["num_threads"])

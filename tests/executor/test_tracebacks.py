@@ -2,7 +2,7 @@ import traceback
 
 import pytest
 
-from headrace.executor.tracebacks import format_traceback
+from headrace.executor.failures.tracebacks import format_traceback
 
 
 class StageError(Exception):

@@ -7,7 +7,7 @@ import time
 
 import headrace as hr
 from headrace.batch.layout import decode_records, encode_record
-from headrace.executor.main import run_executor
+from headrace.executor.process.main import run_executor
 from headrace.protocol.messages import executor as messages
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.transport.blocking import BlockingChannel

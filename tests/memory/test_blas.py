@@ -3,7 +3,7 @@
 import numpy as np
 import threadpoolctl
 
-from headrace.executor.threads import set_thread_count
+from headrace.executor.process.threads import set_thread_count
 from headrace.units import MIB
 from tests.support.gate_supervisor import provide_executor, provide_supervisor  # noqa: F401
 

@@ -8,7 +8,7 @@ from contextlib import nullcontext
 import pytest
 
 import headrace as hr
-from headrace.executor.current_input import Job, current_input
+from headrace.executor.process.current_input import Job, current_input
 from headrace.pipeline import file_storer
 from headrace.pipeline.file_storer import FileStorer
 from headrace.storage.backends.local import LocalStore

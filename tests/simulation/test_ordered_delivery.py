@@ -4,7 +4,7 @@ import pytest
 
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.units import MIB
-from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.attempts.dataflow import Dataflow
 from simulation.runner import run_seed
 from simulation.scenario import InputProfile, Scenario, build_stages
 

@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 
 from headrace.coordinator.runtime.dashboard_registry import DashboardRegistry
-from headrace.executor.subprocesses import read_subprocess_stderr
+from headrace.executor.process.subprocesses import read_subprocess_stderr
 from headrace.storage.fetch.fetcher import Fetcher
 from headrace.storage.store import open_object
 from headrace.storage.uri import redact_input_id, redact_text, redact_uri

@@ -14,7 +14,7 @@ import psutil
 import pytest
 import uvloop
 
-from headrace.executor.launcher import ForkServer
+from headrace.executor.process.launcher import ForkServer
 from headrace.libc import create_memfd
 from headrace.units import GIB, KIB, MIB
 

@@ -4,8 +4,8 @@ from headrace.protocol.messages.control import StartRun
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.units import MIB
 from headrace.worker.context import RunContext
-from headrace.worker.execution.dataflow import Attempt, Dataflow
-from headrace.worker.execution.pool_set import PoolSet
+from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.pools.pool_set import PoolSet
 
 
 @pytest.fixture

@@ -8,8 +8,8 @@ from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.units import GIB
 from headrace.worker.context import RunContext
-from headrace.worker.execution.dataflow import Dataflow
-from headrace.worker.execution.pool_set import PoolSet
+from headrace.worker.execution.attempts.dataflow import Dataflow
+from headrace.worker.execution.pools.pool_set import PoolSet
 
 
 @pytest.fixture

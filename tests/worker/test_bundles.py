@@ -7,7 +7,7 @@ from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.segment import Segment
 from headrace.table.writing.bundles import build_bundle
 from headrace.worker.exchange.links import LinkTable
-from headrace.worker.execution.bundles import BundleTracker
+from headrace.worker.execution.attempts.bundles import BundleTracker
 
 
 @pytest.mark.parametrize("is_rejected", [False, True])

@@ -8,7 +8,7 @@ from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker import commands, events
-from headrace.worker.execution.lease_buffer import _order_inputs
+from headrace.worker.execution.attempts.lease_buffer import _order_inputs
 from headrace.worker.state import WorkerState
 
 WRITER = control.Peer("writer", "writer")

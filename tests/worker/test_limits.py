@@ -1,6 +1,6 @@
 import math
 
-from headrace.worker.execution.dataflow import InputLimits
+from headrace.worker.execution.attempts.dataflow import InputLimits
 from headrace.worker.planning.limits import AimdLimit
 
 

@@ -11,9 +11,9 @@ from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.exchange.transfers import Receiver
-from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.grants import GrantQueue
-from headrace.worker.execution.pool_set import PoolSet
+from headrace.worker.execution.pools.pool_set import PoolSet
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ import pytest
 from headrace.batch.sequence import SegmentTracker
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
-from headrace.worker.execution.prefix import OutputPrefix
+from headrace.worker.execution.attempts.prefix import OutputPrefix
 
 # The segments of one attempt in row order. A filter has emptied the second.
 PATHS, ROW_COUNTS = [(0, 0), (0, 3), (2,), (5, 0), (5, 3)], [2, 0, 3, 1, 4]

@@ -1,6 +1,6 @@
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
-from headrace.worker.execution.queue import SegmentQueue
+from headrace.worker.execution.attempts.queue import SegmentQueue
 
 
 def test_only_whole_inputs_from_a_peer_move_on_and_only_after_a_delay():

@@ -6,7 +6,7 @@ import pytest
 
 from headrace.batch.sequence import extend_path
 from headrace.protocol.messages.segment import Segment
-from headrace.worker.execution.reordering import ReorderQueue
+from headrace.worker.execution.attempts.reordering import ReorderQueue
 
 
 def draw_paths(rng, path=(), depth=3):

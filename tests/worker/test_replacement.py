@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from headrace.protocol.messages.failure import Failure
-from headrace.worker.execution.failures import ExecutorReplacement
+from headrace.worker.execution.pools.failures import ExecutorReplacement
 
 FAILURE = Failure(stage="embed", error_type="RuntimeError", message="", success_age_s=5)
 

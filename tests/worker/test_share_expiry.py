@@ -10,7 +10,7 @@ from headrace.worker.call_shares import CallShares
 
 WATCHDOG_PROGRAM = """
 import sys, time
-from headrace.executor.share_watchdog import start_share_watchdog
+from headrace.executor.process.share_watchdog import start_share_watchdog
 from headrace.protocol.status_cell import IDLE, STATUS_CELL_BYTES, StatusCell
 
 status = StatusCell(memoryview(bytearray(STATUS_CELL_BYTES)), 0)

@@ -19,7 +19,7 @@ from headrace.cli.pipeline_file import (
 from headrace.cli.terminal import ExitCode, print_text
 from headrace.client.output import escape_control_characters
 from headrace.errors import ManifestError
-from headrace.executor.tracebacks import format_traceback
+from headrace.executor.failures.tracebacks import format_traceback
 from headrace.storage.uri import redact_text
 
 

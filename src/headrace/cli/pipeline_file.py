@@ -12,7 +12,7 @@ import click
 
 from headrace.client.client import Client
 from headrace.errors import ConfigurationError
-from headrace.executor.tracebacks import format_traceback
+from headrace.executor.failures.tracebacks import format_traceback
 from headrace.pipeline.builder import Pipeline
 from headrace.storage.uri import redact_text
 

@@ -9,12 +9,12 @@ from itertools import chain
 from queue import SimpleQueue
 
 from headrace.batch.columns import Row, iterate_rows, validate_batch_output
-from headrace.executor.async_runner import iterate_output
-from headrace.executor.buffers import BufferPool
 from headrace.executor.instances import StageInstance, construct_instance
-from headrace.executor.isolation import isolate_row
-from headrace.executor.stacking import prepare_chunks, stack_chunks
+from headrace.executor.runners.async_runner import iterate_output
+from headrace.executor.runners.buffers import BufferPool
+from headrace.executor.runners.stacking import prepare_chunks, stack_chunks
 from headrace.executor.stages import Rows, StageChain
+from headrace.executor.state_checks.isolation import isolate_row
 from headrace.protocol.messages.job import InputRecord, StageSpec
 from headrace.storage.store import open_object
 

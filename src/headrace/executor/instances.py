@@ -7,7 +7,7 @@ from contextlib import nullcontext
 from typing import Any, NamedTuple
 
 from headrace.batch.class_state import ClassState
-from headrace.executor.seeding import DrawDetector, apply_torch_state
+from headrace.executor.state_checks.seeding import DrawDetector, apply_torch_state
 from headrace.protocol.messages.job import StageSpec
 
 

@@ -11,10 +11,15 @@ from typing import Any
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageContractError
-from headrace.executor.groups import GroupIterator
+from headrace.executor.failures.retries import (
+    CallRepeater,
+    RetryBudget,
+    RetryingFunction,
+    start_generator,
+)
 from headrace.executor.instances import StageInstance, construct_instance
-from headrace.executor.isolation import isolate_row
-from headrace.executor.retries import CallRepeater, RetryBudget, RetryingFunction, start_generator
+from headrace.executor.runners.groups import GroupIterator
+from headrace.executor.state_checks.isolation import isolate_row
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.status_cell import BACKOFF
 

@@ -12,10 +12,10 @@ from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
+from headrace.pipeline.analysis.global_seeds import list_seeded_modules, read_torch_state
 from headrace.pipeline.checksums import ChecksumVerifier
 from headrace.pipeline.file_storer import UPLOAD_TIMEOUT_S, FileStorer
 from headrace.pipeline.functions import StageFactory, open_row_file
-from headrace.pipeline.global_seeds import list_seeded_modules, read_torch_state
 from headrace.pipeline.packaging import CodePackager, record_stage_effects
 from headrace.pipeline.stage import (
     ExecutionOptions,

@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from headrace.errors import ConfigurationError, StageOutputError, StorageError
-from headrace.executor.current_input import Job, current_input
+from headrace.executor.process.current_input import Job, current_input
 from headrace.pipeline.functions import Row
 from headrace.storage.failures import (
     Backoff,

@@ -18,19 +18,19 @@ from types import CodeType, FunctionType, MemberDescriptorType, MethodType, Modu
 from typing import Any, NamedTuple
 
 from headrace.errors import ConfigurationError
-from headrace.pipeline.bytecode import get_closure
-from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
-from headrace.pipeline.hashing import MARSHAL_VERSION, SCALAR_TYPES, GraphHasher
-from headrace.pipeline.imported_objects import MAX_MEMBER_COUNT, Location, get_members
-from headrace.pipeline.local_modules import is_library_class, is_library_module
-from headrace.pipeline.model_structure import describe_layers
-from headrace.pipeline.object_state import (
+from headrace.pipeline.analysis.bytecode import get_closure
+from headrace.pipeline.analysis.hashing import MARSHAL_VERSION, SCALAR_TYPES, GraphHasher
+from headrace.pipeline.analysis.imported_objects import MAX_MEMBER_COUNT, Location, get_members
+from headrace.pipeline.analysis.local_modules import is_library_class, is_library_module
+from headrace.pipeline.analysis.model_structure import describe_layers
+from headrace.pipeline.analysis.object_state import (
     describe_class,
     describe_object,
     get_library_name,
     is_bound_to_name,
     is_process_resource,
 )
+from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
 from headrace.pipeline.process_values import is_process_value, mask_process_names
 
 _TABLE_TYPES = (dict, list, tuple, set, frozenset)

@@ -12,7 +12,7 @@ from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 from pyroaring import BitMap
 
 from headrace.batch.columns import Row
-from headrace.executor.classification import is_input_fault
+from headrace.executor.failures.classification import is_input_fault
 from headrace.executor.inline import InlineRunner
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.source import SourceSpec

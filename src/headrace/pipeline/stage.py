@@ -12,8 +12,8 @@ from numbers import Integral, Real
 from typing import Any, TypedDict
 
 from headrace.errors import ConfigurationError
+from headrace.pipeline.analysis.source_file import find_root_directory
 from headrace.pipeline.functions import StageFactory
-from headrace.pipeline.source_file import find_root_directory
 from headrace.protocol.messages.job import DEFAULT_TIMEOUT_S, StageKind
 
 # Stage and resource names appear in `--stages A,B` and `--resource NAME=COUNT`.

@@ -19,13 +19,13 @@ from headrace.worker.exchange.draining import Drain
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.exchange.pauses import PauseTable
 from headrace.worker.exchange.transfers import Receiver, Sender
-from headrace.worker.execution.bundles import BundleTracker
-from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.bundles import BundleTracker
+from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.lease_buffer import LeaseBuffer
 from headrace.worker.execution.grants import GrantQueue
-from headrace.worker.execution.lease_buffer import LeaseBuffer
-from headrace.worker.execution.pool_set import PoolSet
-from headrace.worker.execution.supervision import Supervision
-from headrace.worker.execution.write_pool import WritePool
+from headrace.worker.execution.pools.pool_set import PoolSet
+from headrace.worker.execution.pools.supervision import Supervision
+from headrace.worker.execution.pools.write_pool import WritePool
 from headrace.worker.memory.reclaimer import MemoryReclaimer
 
 # A longer gap between ticks means that the worker was paused, and counts against no timeout.

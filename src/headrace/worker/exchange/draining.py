@@ -6,9 +6,9 @@ from collections.abc import Mapping
 from headrace.protocol.messages.control import AnnounceDrain
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import LinkTable
-from headrace.worker.execution.dataflow import Dataflow
-from headrace.worker.execution.executor_state import ExecutorState
-from headrace.worker.execution.lease_buffer import find_queued_inputs
+from headrace.worker.execution.attempts.dataflow import Dataflow
+from headrace.worker.execution.attempts.lease_buffer import find_queued_inputs
+from headrace.worker.execution.pools.executor_state import ExecutorState
 
 # A worker that is told to stop finishes its running inputs for this long.
 DRAIN_GRACE_S = 10.0

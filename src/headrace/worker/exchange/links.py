@@ -26,7 +26,7 @@ from headrace.protocol.messages.peer import (
 )
 from headrace.worker.commands import CloseLink, DialPeer, SendToPeer
 from headrace.worker.context import RunContext
-from headrace.worker.execution.dataflow import Attempt, Dataflow, Destination
+from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow, Destination
 
 _REDIAL_DELAY_S = 0.25
 _MAX_UNUSED_S = 1.0

@@ -23,9 +23,9 @@ from headrace.units import MIB
 from headrace.worker.commands import SendToPeer, SendTransfer
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import Credit, Link, LinkTable
-from headrace.worker.execution.dataflow import Attempt, Dataflow, Destination
-from headrace.worker.execution.pool import Pool
-from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
+from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow, Destination
+from headrace.worker.execution.attempts.queue import MAX_SEGMENT_COUNT, SegmentQueue
+from headrace.worker.execution.pools.pool import Pool
 
 _MAX_TRANSFER_BYTES = 16 * MIB
 _MAX_REQUESTS_PER_LINK = 16

@@ -9,10 +9,10 @@ from headrace.protocol.status_cell import BLOCKED
 from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation, SendToExecutor
 from headrace.worker.context import RunContext
-from headrace.worker.execution.dataflow import Dataflow
-from headrace.worker.execution.executor_state import ExecutorState
-from headrace.worker.execution.library_reserve import LibraryReserve
-from headrace.worker.execution.pool import Pool
+from headrace.worker.execution.attempts.dataflow import Dataflow
+from headrace.worker.execution.pools.executor_state import ExecutorState
+from headrace.worker.execution.pools.library_reserve import LibraryReserve
+from headrace.worker.execution.pools.pool import Pool
 
 # An allocation at the gate, the start of an executor, an output block, or memory that the executor
 # has taken without passing the gate.

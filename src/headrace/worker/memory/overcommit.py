@@ -9,7 +9,7 @@ from headrace.units import MIB
 from headrace.worker.commands import OvercommitExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.grants import GrantQueue
-from headrace.worker.execution.pool import Pool
+from headrace.worker.execution.pools.pool import Pool
 
 # A new process touches about this much, so no executor is disturbed in order to gain less.
 MIN_GAIN_BYTES = 8 * MIB

@@ -8,12 +8,12 @@ from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB, format_size
 from headrace.worker.context import RunContext
-from headrace.worker.execution.dataflow import Attempt, Dataflow
-from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
 from headrace.worker.execution.grants import MemoryRequest, measure_work
-from headrace.worker.execution.pool import Pool
-from headrace.worker.execution.supervision import Supervision
-from headrace.worker.execution.write_pool import WritePool
+from headrace.worker.execution.pools.executor_state import ExecutorState
+from headrace.worker.execution.pools.pool import Pool
+from headrace.worker.execution.pools.supervision import Supervision
+from headrace.worker.execution.pools.write_pool import WritePool
 
 # Stages that leave an input less than this do not fit the worker, and no input fails.
 _MIN_INPUT_BYTES = 32 * MIB

@@ -16,13 +16,13 @@ from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.exchange.links import LinkTable
-from headrace.worker.execution.bundles import BundleTracker
-from headrace.worker.execution.dataflow import MIN_ARENA_LIMIT_BYTES, Dataflow
-from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.attempts.bundles import BundleTracker
+from headrace.worker.execution.attempts.dataflow import MIN_ARENA_LIMIT_BYTES, Dataflow
+from headrace.worker.execution.attempts.lease_buffer import find_queued_inputs
 from headrace.worker.execution.grants import GrantQueue, MemoryRequest
-from headrace.worker.execution.lease_buffer import find_queued_inputs
-from headrace.worker.execution.pool import Pool
-from headrace.worker.execution.supervision import Supervision
+from headrace.worker.execution.pools.executor_state import ExecutorState
+from headrace.worker.execution.pools.pool import Pool
+from headrace.worker.execution.pools.supervision import Supervision
 from headrace.worker.memory.overcommit import MIN_GAIN_BYTES, overcommit_largest
 from headrace.worker.memory.oversize import OversizeReporter, Suspect
 

@@ -9,8 +9,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
-from headrace.executor.threads import THREAD_COUNT_VARIABLES
+from headrace.executor.process.launcher import ExecutorProcess, ForkServer, LaunchError
+from headrace.executor.process.threads import THREAD_COUNT_VARIABLES
 from headrace.memory.gate import Notification
 from headrace.memory.tree import AllocationRequest
 from headrace.protocol.messages.executor import (

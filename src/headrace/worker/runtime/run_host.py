@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, assert_never
 
-from headrace.executor.launcher import ExecutorProcess, ForkServer
+from headrace.executor.process.launcher import ExecutorProcess, ForkServer
 from headrace.memory.shared import SharedMemory
 from headrace.protocol.messages.control import CONTROL_ROLES, Register, StartRun, WorkerMessage
 from headrace.protocol.messages.executor import Configure

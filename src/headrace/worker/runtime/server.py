@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.errors import ConfigurationError
-from headrace.executor.launcher import ForkServer
+from headrace.executor.process.launcher import ForkServer
 from headrace.libc import set_malloc_thresholds
 from headrace.memory.shared import SharedMemory
 from headrace.protocol.messages import control
@@ -118,7 +118,7 @@ class _WorkerServer:
         loop.add_signal_handler(signal.SIGTERM, self._drain_requested.set)
         memory = SharedMemory(self._options.memory_bytes)
         is_gated = self._options.memory_enforcement == "gate"
-        entry_point = "headrace.executor.main:run_executor"
+        entry_point = "headrace.executor.process.main:run_executor"
         forker = ForkServer(entry_point, memory.fd, self._options.memory_bytes, is_gated=is_gated)
         with contextlib.closing(forker):
             tasks: list[asyncio.Future[Any]] = [

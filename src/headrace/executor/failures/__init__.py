@@ -1,0 +1,1 @@
+"""Describing a failed call, and repeating it."""

@@ -1,0 +1,1 @@
+"""Starting an executor, and what it shares with its supervisor."""

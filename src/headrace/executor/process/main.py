@@ -1,0 +1,105 @@
+"""The entry point of an executor process. The fork server imports this module once."""
+
+import mmap
+import os
+import socket
+import sys
+from typing import NoReturn, Protocol
+
+# Imported once here, so that no executor spends time or memory on them.
+import cloudpickle  # noqa: F401
+import numpy.random  # noqa: F401
+
+from headrace.errors import HeadraceError, StageContractError
+from headrace.executor.failures.tracebacks import format_traceback
+from headrace.executor.process.allocator import postpone_full_collections, retain_large_blocks
+from headrace.executor.process.context import ExecutorContext, sanitize_text
+from headrace.executor.process.logs import capture_output
+from headrace.executor.process.observation import (
+    ImportObserver,
+    exempt_imports,
+    exempt_library_sources,
+    report_opens,
+)
+from headrace.executor.process.share_watchdog import start_share_watchdog
+from headrace.executor.runners.batch_runner import BatchRunner
+from headrace.executor.runners.fetch_runner import FetchRunner
+from headrace.executor.runners.row_runner import RowRunner
+from headrace.libc import PR_SET_NAME, set_process_option
+from headrace.memory.pages import release_library_pages
+from headrace.protocol.messages.executor import ExecutorFault, Ready
+from headrace.storage.store import set_input_mounts
+from headrace.storage.uri import is_object_store
+
+# Every executor waits for the supervisor, so the supervisor must not wait for a core.
+_NICENESS = 5
+# A quarter of a contended core: less could make a healthy step exceed its timeout.
+_BACKGROUND_NICENESS = 10
+
+
+class _Runner(Protocol):
+    def serve_forever(self) -> NoReturn: ...
+
+
+def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
+    """Construct the stages that the supervisor names, and serve it until it ends this process."""
+    context = ExecutorContext(channel, arena)
+    sys.path.insert(0, context.config.module_directory)
+    set_input_mounts(context.mounts)
+    capture_output(context)
+    set_process_option(PR_SET_NAME, f"hr:{context.config.stages[0].name}".encode(errors="replace"))
+    os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
+    if runs_user_code := context.config.stages[0].kind not in ("fetch", "write"):
+        context.network.install_audit_hook()
+    if context.config.reports_imports:
+        context.imports = ImportObserver(context.config.module_directory)
+        exempt_imports()
+    if context.config.reports_opens:
+        report_opens(context.status, context.channel.send)
+    try:
+        with postpone_full_collections(), exempt_library_sources(context.config.stages):
+            runner = _construct_runner(context)
+        if runs_user_code:
+            retain_large_blocks(context.config.budget_bytes)
+        if any(stage.max_concurrency for stage in context.config.stages):
+            start_share_watchdog(context.status)
+        context.network.observe_children()
+        context.status.set_idle()
+        context.take_cpu_time()
+        context.send_message(Ready(context.measure_heap()))
+        runner.serve_forever()
+    except BaseException as error:
+        if not isinstance(error, HeadraceError):
+            print(format_traceback(error), file=sys.stderr)
+        message = f"stage {context.stage_name!r} raised {type(error).__name__}: {error}"
+        is_missing_file = isinstance(error, FileNotFoundError)
+        may_be_outage = context.network.may_be_outage(error) and not is_missing_file
+        is_permanent = isinstance(error, StageContractError)
+        fault = ExecutorFault(sanitize_text(message), may_be_outage, is_permanent=is_permanent)
+        context.channel.send(fault)
+        # The supervisor ends this process, so that the exit cannot overtake the message.
+        while True:
+            context.receive_message()
+
+
+def _construct_runner(context: ExecutorContext) -> _Runner:
+    match context.config.stages[0].kind:
+        case "fetch":
+            if is_object_store(context.config.table_uri):
+                # The inputs are probably remote too, and this import would delay them by 0.2 s.
+                import headrace.storage.fetch.remote  # noqa: F401
+            return FetchRunner(context)
+        case "map_batches":
+            return BatchRunner(context)
+        case "write":
+            # Only the writer pays for importing pyarrow.
+            from headrace.executor.runners.write_runner import WriteRunner
+
+            release_library_pages()
+            return WriteRunner(context)
+        case _ if context.config.stages[0].is_async:
+            from headrace.executor.runners.async_runner import AsyncRunner
+
+            return AsyncRunner(context)
+        case _:
+            return RowRunner(context)

@@ -1,0 +1,1 @@
+"""The loop of each kind of stage, with its input and output."""

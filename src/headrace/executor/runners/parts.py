@@ -1,0 +1,117 @@
+"""Grouping the rows of a task into batches, and dividing a batch that failed."""
+
+import itertools
+import math
+from collections.abc import Hashable, Iterable, Sequence
+from typing import Any
+
+from msgspec import Struct
+
+from headrace.batch.columns import Record, count_rows
+from headrace.batch.sequence import extend_path
+from headrace.executor.runners.stacking import prepare_chunks
+from headrace.protocol.messages.segment import Segment
+
+# Several inputs are divided into this many batches, so that an invalid one costs few rows.
+_RETRY_FANOUT = 4
+
+
+class Part(Struct, gc=False):
+    """Consecutive rows of one shape, as views of the arena.
+
+    `segment` gives their path and row count. It is a child of the task's segment unless the part is
+    all of that, so parts can succeed in any order.
+    """
+
+    segment: Segment
+    # All rows or all `Columns`, as `prepare_chunks` returns them.
+    chunks: list[Any]
+    signature: Hashable
+
+    def split_rows(self, row_counts: Sequence[int]) -> list["Part"]:
+        """Return consecutive parts with `row_counts` rows."""
+        parts = []
+        chunks = self.chunks[::-1]
+        for index, row_count in enumerate(row_counts):
+            segment = create_child(self.segment, index, len(row_counts), row_count)
+            part = Part(segment, [], self.signature)
+            while row_count:
+                chunk = chunks.pop()
+                if (chunk_rows := count_rows(chunk)) > row_count:
+                    chunks.append(chunk.slice_rows(row_count, chunk_rows))
+                    chunk, chunk_rows = chunk.slice_rows(0, row_count), row_count
+                part.chunks.append(chunk)
+                row_count -= chunk_rows
+            parts.append(part)
+        _assign_row_indexes(self.segment, parts)
+        return parts
+
+
+Batch = list[Part]
+
+
+def create_child(parent: Segment, index: int, child_count: int, row_count: int) -> Segment:
+    """Return the identity of child `index` of `parent`, without a location in the arena."""
+    if child_count == 1:
+        return parent
+    path = extend_path(parent.path, index, index == child_count - 1)
+    return Segment(parent.attempt_id, parent.position, parent.input_id, path, row_count, 0, 0)
+
+
+def build_parts(
+    segment: Segment, records: Iterable[Record], ragged_columns: Sequence[str]
+) -> list[Part]:
+    """Return a part for each run of rows that can be stacked."""
+    parts: list[Part] = []
+    for record in records:
+        for chunk, signature in prepare_chunks(record, ragged_columns):
+            if parts and parts[-1].signature == signature:
+                parts[-1].chunks.append(chunk)
+            else:
+                parts.append(Part(segment, [chunk], signature))
+    for index, part in enumerate(parts) if len(parts) > 1 else ():
+        row_count = sum(map(count_rows, part.chunks))
+        part.segment = create_child(segment, index, len(parts), row_count)
+    _assign_row_indexes(segment, parts)
+    return parts
+
+
+def _assign_row_indexes(parent: Segment, parts: list[Part]) -> None:
+    row_offset = 0
+    for part in parts if len(parts) > 1 else ():
+        part.segment.first_row_index = parent.get_row_index(row_offset)
+        row_offset += part.segment.row_count
+
+
+def count_batch_rows(batch: Batch) -> int:
+    return sum([part.segment.row_count for part in batch])
+
+
+def form_batches(parts: list[Part], max_rows: int) -> list[Batch]:
+    """Return `parts`, in order, as the fewest batches of at most `max_rows`, equal in size."""
+    row_count = count_batch_rows(parts)
+    if row_count <= max_rows:
+        return [parts]
+    batch_rows = math.ceil(row_count / math.ceil(row_count / max_rows))
+    batches: list[Batch] = [[] for _ in range(0, row_count, batch_rows)]
+    start = 0
+    for part in parts:
+        stop = start + part.segment.row_count
+        cuts = [start, *range(start - start % batch_rows + batch_rows, stop, batch_rows), stop]
+        pieces = [part]
+        if len(cuts) > 2:
+            pieces = part.split_rows([end - begin for begin, end in itertools.pairwise(cuts)])
+        for index, piece in enumerate(pieces, start // batch_rows):
+            batches[index].append(piece)
+        start = stop
+    return batches
+
+
+def divide_batch(batch: Batch) -> list[Batch]:
+    """Divide a batch of several rows between its inputs or, if it has only one, in halves."""
+    groups = itertools.groupby(batch, lambda part: part.segment.attempt_id)
+    inputs = [list(parts) for _, parts in groups]
+    if len(inputs) == 1:
+        return form_batches(batch, math.ceil(count_batch_rows(batch) / 2))
+    step = math.ceil(len(inputs) / _RETRY_FANOUT)
+    return [list(itertools.chain(*inputs[i : i + step])) for i in range(0, len(inputs), step)]

@@ -1,0 +1,137 @@
+"""The executor of the write stage."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NoReturn
+
+from headrace.batch.strided import StridedLayout
+from headrace.errors import ProtocolError
+from headrace.executor.process.context import ExecutorContext
+from headrace.protocol.messages.executor import (
+    AdoptSchema,
+    CloseBundle,
+    Configure,
+    DiscardAttempts,
+    RewriteBundle,
+    RunRewrite,
+    RunTask,
+)
+from headrace.protocol.messages.rewrite import count_rewrite_slots
+from headrace.protocol.messages.segment import Segment
+from headrace.table.writing.bundler import Attempt
+from headrace.table.writing.events import AttemptRejected
+from headrace.table.writing.writer import BundleWriter
+from headrace.units import MIB
+
+_MIN_STRIDED_ROWS = 4
+
+
+def _group_single_rows(segments: list[Segment]) -> Iterator[list[Segment]]:
+    """Group whole inputs of one row that are adjacent and of equal size. Yield others alone."""
+    group: list[Segment] = []
+    next_span = None
+    for segment in segments:
+        is_single_row = segment.row_count == 1 and not segment.path
+        if group and not (is_single_row and (segment.offset, segment.size_bytes) == next_span):
+            yield group
+            group = []
+        group.append(segment)
+        end = segment.offset + segment.size_bytes
+        next_span = (end, segment.size_bytes) if is_single_row else None
+    yield group
+
+
+def _open_writer(config: Configure) -> BundleWriter:
+    return BundleWriter(
+        config.table_uri,
+        job_id=config.job_id,
+        epoch=config.epoch,
+        schema=config.schema,
+        scratch_directory=Path(config.scratch_directory),
+        scratch_limit_bytes=config.scratch_limit_bytes,
+        buffer_limit_bytes=max(8 * MIB, min(config.budget_bytes // 128, 64 * MIB)),
+        rewrite_slot_count=count_rewrite_slots(config.budget_bytes),
+    )
+
+
+class WriteRunner:
+    """Connects a `BundleWriter` to the supervisor."""
+
+    def __init__(self, context: ExecutorContext) -> None:
+        self._context = context
+        self._writer = _open_writer(context.config)
+
+    def serve_forever(self) -> NoReturn:
+        while True:
+            match self._context.receive_message(self._writer.fileno()):
+                case RunTask() as task:
+                    self._write_task(task)
+                case DiscardAttempts(attempt_ids):
+                    self._writer.discard_attempts(attempt_ids)
+                case AdoptSchema(schema):
+                    self._writer.adopt_schema(schema)
+                case CloseBundle():
+                    self._writer.close_bundle()
+                case RewriteBundle(bundle, conflicts):
+                    self._writer.rewrite_bundle(bundle, conflicts)
+                case RunRewrite(task_id, rewrite):
+                    self._writer.start_rewrite(task_id, rewrite)
+                case Configure() as config:
+                    self._writer.close()
+                    self._writer = _open_writer(config)
+            self._forward_events()
+
+    def _write_task(self, task: RunTask) -> None:
+        context = self._context
+        context.status.begin_step(0)
+        own_segments = task.segments
+        if task.control_ids:  # No other control than a replay reaches the writer.
+            own_segments = [s for s in task.segments if s.attempt_id not in task.control_ids]
+            for segment in task.segments:
+                if segment.attempt_id in task.control_ids:
+                    self._write_segment(segment, is_replay=True)
+        for segments in _group_single_rows(own_segments):
+            if len(segments) < _MIN_STRIDED_ROWS or not self._write_single_rows(segments):
+                for segment in segments:
+                    self._write_segment(segment)
+        context.status.set_idle()
+        context.retain_abandoned()
+        context.finish_task(task)
+
+    def _write_segment(self, segment: Segment, *, is_replay: bool = False) -> None:
+        try:
+            records = list(self._context.read_records(segment))
+        except ProtocolError as error:
+            self._context.fail_attempt(segment.attempt_id, error)
+        else:
+            self._writer.add_segment(
+                segment.attempt_id,
+                segment.position,
+                segment.input_id,
+                segment.path,
+                records,
+                is_replay=is_replay,
+            )
+
+    def _write_single_rows(self, segments: list[Segment]) -> bool:
+        """Write `segments` at once, or return False if they differ in layout or one is invalid."""
+        context, first = self._context, segments[0]
+        try:
+            layout = StridedLayout.from_record(next(context.read_records(first, copy=False), {}))
+        except ProtocolError:
+            return False
+        if layout is None or layout.record_bytes != first.size_bytes:
+            return False
+        if (columns := layout.read_rows(context.memory, first.offset, len(segments))) is None:
+            return False
+        attempts = [Attempt(s.attempt_id, s.position, s.input_id) for s in segments]
+        self._writer.add_single_rows(attempts, columns)
+        return True
+
+    def _forward_events(self) -> None:
+        for event in self._writer.collect():
+            if isinstance(event, AttemptRejected):
+                self._context.fail_attempt(event.attempt_id, event.error)
+            else:
+                self._context.send_message(event)
+        self._context.flush_messages()

@@ -1,0 +1,1 @@
+"""What keeps a stage's state and row order from changing its results."""

@@ -1,0 +1,67 @@
+"""Digests of what decides a stage's output. See journal/fingerprint-without-exemptions.md."""
+
+import contextlib
+import hashlib
+import heapq
+import os
+from collections.abc import Collection, Iterable, Iterator
+
+from msgspec.structs import replace
+
+from headrace.pipeline.analysis.hashing import DIGEST_CHARACTERS
+from headrace.pipeline.analysis.object_state import get_engine_options
+from headrace.pipeline.analysis.stage_effects import StageEffects
+from headrace.pipeline.fingerprint.base_walker import BaseWalker
+from headrace.pipeline.fingerprint.state_walker import PartKey, compute_state
+from headrace.pipeline.stage import Stage
+from headrace.protocol.fingerprint_parts import STATE_PREFIX, VOLATILE_PREFIX
+from headrace.protocol.messages.job import StageSpec
+
+# A stage with more paths holds a table of them, and the shortest are its directories.
+_MAX_PATH_COUNT = 1000
+_stage_effects = StageEffects[PartKey, str](str)
+
+
+def add_fingerprint(spec: StageSpec, stage: Stage, volatile_names: Collection[str]) -> StageSpec:
+    """Return `spec` with the `fingerprint` and the `named_paths` of `stage`."""
+    walker, factory = BaseWalker(stage.root_directories), stage.factory
+    walker.add_value("kind", stage.method_name)
+    if factory is not None:
+        options = get_engine_options(factory.fn)
+        walker.add_value("code", factory.fn if options is None else type(factory.fn))
+        for name, option in (options or {}).items():
+            walker.add_value(f"option {name}", option)
+        for name in ("args", "kwargs", "constructor_args", "constructor_kwargs"):
+            if arguments := getattr(factory, name):
+                walker.add_value(f"fn_{name}", arguments)
+    parts, state = walker.compute_digests(), compute_state(stage, volatile_names)
+    if digests := _stage_effects.restore_originals(state.digests):
+        parts |= {f"{STATE_PREFIX}{key.part}": digest for key, digest in digests.items()}
+        parts |= {f"{VOLATILE_PREFIX}{name}": "" for name in volatile_names}
+    paths = sorted(walker.paths.union(filter(os.path.isabs, state.texts)))
+    named_paths = tuple(heapq.nsmallest(_MAX_PATH_COUNT, paths, key=len))
+    return replace(spec, fingerprint=parts, named_paths=named_paths)
+
+
+def compute_digest(value: object) -> str:
+    """Return a digest of `value` that is equal in every process that builds it the same way.
+
+    Tables store it as the version of an item, so a change to it would reprocess their inputs.
+    """
+    walker = BaseWalker((), is_item=True)
+    walker.add_value("", value)
+    digests = repr(sorted(walker.compute_digests().items()))
+    return hashlib.sha256(digests.encode()).hexdigest()[:DIGEST_CHARACTERS]
+
+
+@contextlib.contextmanager
+def ignore_stage_effects(stages: Iterable[Stage]) -> Iterator[None]:
+    """Keep what `stages` do in this block out of later fingerprints, as it is not sent either."""
+    originals = [(s, _stage_effects.restore_originals(compute_state(s).digests)) for s in stages]
+    try:
+        yield
+    finally:
+        for stage, digests in originals:
+            old_digests = {key.part: digest for key, digest in digests.items()}
+            for key, digest in compute_state(stage).digests.items():
+                _stage_effects.record_change(key, old_digests.get(key.part), digest)

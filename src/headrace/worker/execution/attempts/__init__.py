@@ -1,0 +1,1 @@
+"""The attempts on this worker, from their leases to their bundles."""

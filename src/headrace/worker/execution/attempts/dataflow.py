@@ -1,0 +1,452 @@
+"""The attempts that have rows on this worker, and the queues in which those rows wait."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from headrace.batch.sequence import SegmentPath, SegmentTracker
+from headrace.protocol.messages.control import REPLAY_ROLES, AttemptOptions, AttemptRole, Peer
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.peer import AttemptResult
+from headrace.protocol.messages.segment import NO_BLOCK, Segment, find_reordered_indexes
+from headrace.units import MIB
+from headrace.worker.context import RunContext
+from headrace.worker.execution.attempts.prefix import OutputPrefix
+from headrace.worker.execution.attempts.queue import INPUT_WINDOW_S, MAX_SEGMENT_COUNT, SegmentQueue
+from headrace.worker.execution.attempts.reordering import ReorderQueue
+from headrace.worker.execution.pools.executor_state import ExecutorState
+
+# Smaller windows would free almost nothing, and shrink a model's batches to one row.
+MIN_ARENA_LIMIT_BYTES = 8 * MIB
+# Two restarts take the windows of a worker of 16 GB below the size of a usual queue.
+_WINDOW_REDUCTION_FACTOR = 8
+_MAX_WRITE_QUEUE_BYTES = 128 * MIB
+
+
+class Attempt(Struct, eq=False, gc=False):
+    """One try at one input. It ends everywhere as soon as it ends on any worker."""
+
+    attempt_id: int
+    position: int
+    # The worker on which all its rows converge.
+    writer: Peer
+    # Set on the owner, which holds the lease and starts the next attempt if this one is lost.
+    record: InputRecord | None = None
+    # The links that have carried its rows to or from this worker.
+    link_ids: tuple[int, ...] = ()
+    # On the writer: which segments have been written, and whether that is all of them.
+    tracker: SegmentTracker | None = None
+    is_whole: bool = False
+    # By the index of each stage that reorders rows: the worker on which they converge for it.
+    hosts: dict[int, Peer] | None = None
+    role: AttemptRole = "ordinary"
+    options: AttemptOptions | None = None
+    # Set where it has failed and awaits settling. It then replaces the result.
+    failure: Failure | None = None
+    # For a control, on the writer: whether any of its rows have arrived.
+    has_rows: bool = False
+    # Whether a stage of the user is known to have been called for it, so that a retry repeats work.
+    is_started: bool = False
+    # For a replay with `max_row_count`, on the writer.
+    prefix: OutputPrefix | None = None
+
+    @property
+    def is_truncated(self) -> bool:
+        return self.prefix is not None and self.prefix.is_truncated
+
+    @property
+    def may_have_unwritten_rows(self) -> bool:
+        return not self.is_whole or self.is_truncated
+
+    def get_required_host(self, stage_index: int) -> Peer | None:
+        return self.options.hosts.get(stage_index) if self.options else None
+
+    def skips_stage(self, stage_index: int) -> bool:
+        last_index = self.options.last_stage_index if self.options else None
+        return self.role == "control" and last_index is not None and stage_index > last_index
+
+
+class InputLimits(Struct):
+    """What shortages of memory have shown an input to need. They hold for as long as it runs."""
+
+    # What all windows are divided by.
+    window_divisor: int = 1
+    # By the stage index of a pool: the most calls in flight.
+    call_counts: dict[int, int] = {}
+    # The stages that must not run in the executor of the stage before them.
+    split_indexes: set[int] = set()
+    # Whether the writer must hold no other input's rows while it has those of this one.
+    is_written_alone: bool = False
+    # By the stage index of an async pool: the rows that the running attempt has finished.
+    finished_counts: dict[int, int] = {}
+    # By the same index: row counts, each with a limit that has sufficed for those rows.
+    # None once such a limit has not sufficed again.
+    prefix_limits: dict[int, list[tuple[int, int]]] | None = {}
+
+    def get_call_count(self, stage_index: int) -> float:
+        """Return the most calls in flight for the rows that the attempt has reached."""
+        for row_count, call_count in (self.prefix_limits or {}).get(stage_index, ()):
+            if self.finished_counts.get(stage_index, 0) < row_count:
+                return call_count
+        return self.call_counts.get(stage_index, math.inf)
+
+    def reduce_call_count(self, stage_index: int, call_count: int) -> None:
+        """Apply `call_count` from the rows in flight on, so that earlier rows do not run slowly."""
+        if self.prefix_limits is not None and (previous := self.call_counts.get(stage_index)):
+            # An executor has twice as many rows as calls.
+            row_count = self.finished_counts.get(stage_index, 0) - 2 * previous
+            if row_count > 0:
+                self.prefix_limits.setdefault(stage_index, []).append((row_count, previous))
+        self.call_counts[stage_index] = call_count
+
+
+class Destination(NamedTuple):
+    """A stage on another worker, to which all rows of an attempt must go."""
+
+    worker_id: str
+    address: str
+    stage_index: int
+
+
+class Dataflow:
+    def __init__(self, context: RunContext) -> None:
+        self._context = context
+        self._ledger = context.ledger
+        self.attempts: dict[int, Attempt] = {}
+        # Attempts that this worker writes, and whose rows it has not all seen.
+        self.unwritten_count = 0
+        # The input queue of each stage. That of the write stage has rows for the local writer.
+        self.reorder_queues = {i: ReorderQueue() for i in find_reordered_indexes(context.stages)}
+        kinds = [stage.kind for stage in context.stages]
+        self.first_user_index = next(i for i, kind in enumerate(kinds) if kind != "fetch")
+        self.queues = [
+            self.reorder_queues.get(
+                index,
+                SegmentQueue() if "flat_map" in kinds[:index] else SegmentQueue(INPUT_WINDOW_S),
+            )
+            for index in range(len(kinds))
+        ]
+        # The stages at which all segments of an attempt converge on one worker.
+        self.converging_indexes = [*self.reorder_queues, context.write_index]
+        self.outboxes: dict[Destination, SegmentQueue] = defaultdict(SegmentQueue)
+        # The `Attempt.hosts` of new attempts, where that is not this worker.
+        self.assigned_hosts: dict[int, Peer | None] = {}
+        # By reordering stage and attempt id: the path after which segments must not move for now.
+        self.paused_paths: dict[int, dict[int, SegmentPath]] = {i: {} for i in self.reorder_queues}
+        # Those segments, by stage index. They count in no window, so they block no other attempt.
+        self._parked: dict[int, SegmentQueue] = defaultdict(SegmentQueue)
+        # Finished segments of replays that wait for an earlier one: see `OutputPrefix`.
+        self._prefix_segments = SegmentQueue()
+        # The segments that are being written to a socket, by transfer id.
+        self.outgoing_transfers: dict[int, list[Segment]] = {}
+        # Inputs that were in a batch that crashed, and now run alone to show the cause.
+        self.isolated_positions: set[int] = set()
+        # Those of them that also run one row per call, which tells a hang from too large a batch.
+        self.unbatched_positions: set[int] = set()
+        # The attempts whose role is not "ordinary".
+        self.expedited_ids: set[int] = set()
+        # Each `AttemptOptions.renewal_id` that has named this worker, and whether one is new.
+        self.renewal_ids: set[int] = set()
+        self.must_renew_executors = False
+        # The input whose large manifest row is on its way, and has memory reserved.
+        self.loading_position: int | None = None
+        # Bytes that waiting requests need, and that queues must therefore give up.
+        self.awaited_bytes = 0
+        # Whether a request has waited so long that the worker must finish its rows to resolve it.
+        self.has_overdue_request = False
+        # The heaps that the plan needs. Queues leave room for them, even before they exist.
+        self.planned_heap_bytes = 0
+        # The size of a block for incoming rows that the idle worker had no room for in this tick.
+        self.denied_bytes = 0
+        # By position, and by the id of each running attempt that has any.
+        self._input_limits: defaultdict[int, InputLimits] = defaultdict(InputLimits)
+        self.running_limits: dict[int, InputLimits] = {}
+        self.settle_listeners: list[Callable[[list[Attempt], AttemptResult], None]] = []
+        # Set to `LinkTable.find_relay`.
+        self.find_relay: Callable[[Peer, range], Destination | None] = lambda *_: None
+
+    def add_attempt(self, attempt: Attempt) -> None:
+        self.attempts[attempt.attempt_id] = attempt
+        own_peer = self._context.peer
+        self.unwritten_count += attempt.writer == own_peer
+        limits = self._input_limits.get(attempt.position)
+        hosts = attempt.options.hosts if attempt.options else {}
+        remote_indexes = {index for index, host in hosts.items() if host != own_peer}
+        # A fusible stage has a call limit only while a partition has disabled it.
+        stages = self._context.stages
+        remote_indexes.update(i for i in self._context.call_shares.limits if stages[i].is_fusible)
+        if remote_indexes:
+            limits = limits or InputLimits()
+            limits = replace(limits, split_indexes=limits.split_indexes | remote_indexes)
+        if limits:
+            limits.finished_counts.clear()
+            self.running_limits[attempt.attempt_id] = limits
+        if attempt.role != "ordinary":
+            self.expedited_ids.add(attempt.attempt_id)
+            if options := attempt.options:
+                if own_peer.worker_id in options.renewed_worker_ids:
+                    self.must_renew_executors |= options.renewal_id not in self.renewal_ids
+                    self.renewal_ids.add(options.renewal_id)
+                if options.max_row_count and attempt.writer == own_peer:
+                    attempt.prefix = OutputPrefix(options.max_row_count)
+            if attempt.role in ("isolated", "probe"):
+                self.isolated_positions.add(attempt.position)
+        if self.reorder_queues and attempt.hosts is None:
+            attempt.hosts = {
+                i: attempt.get_required_host(i) or self.assigned_hosts.get(i) or own_peer
+                for i in self.reorder_queues
+            }
+
+    def settle_attempts(self, attempt_ids: Iterable[int], result: AttemptResult) -> None:
+        """End the attempts that still exist, drop their queued rows and notify the listeners."""
+        settled = [attempt for key in attempt_ids if (attempt := self.attempts.pop(key, None))]
+        if not settled:
+            return
+        if self.expedited_ids:
+            self.expedited_ids.difference_update([attempt.attempt_id for attempt in settled])
+        for attempt in settled if self._input_limits and result == "done" else ():
+            self._input_limits.pop(attempt.position, None)
+        if unfinished := [attempt for attempt in settled if attempt.may_have_unwritten_rows]:
+            own_peer = self._context.peer
+            self.unwritten_count -= sum(a.writer == own_peer and not a.is_whole for a in unfinished)
+            unfinished_ids = {attempt.attempt_id for attempt in unfinished}
+            for attempt_id in unfinished_ids & self.running_limits.keys():
+                del self.running_limits[attempt_id]
+            for queue in self.get_all_queues():
+                self.release_segments(queue.remove_attempts(unfinished_ids))
+        for listener in self.settle_listeners:
+            listener(settled, result)
+
+    def retry_with_smaller_windows(self, attempt_id: int) -> InputLimits:
+        """Windows are rarely all full, so their shares of the arena add up to more than it has."""
+        # Each worker with rows of an ordered input would otherwise restart that input twice.
+        factor = _WINDOW_REDUCTION_FACTOR ** (2 if self.reorder_queues else 1)
+        limits = self.retry_with_limits(attempt_id)
+        limits.window_divisor *= factor
+        return limits
+
+    def retry_with_limits(self, attempt_id: int) -> InputLimits:
+        """Restart an attempt. Return the limits of the next one, for the caller to tighten."""
+        position = self.attempts[attempt_id].position
+        self.isolated_positions.add(position)
+        self.settle_attempts([attempt_id], "retry")
+        return self._input_limits[position]
+
+    def get_limits(self, attempt_id: int) -> InputLimits:
+        return self.running_limits.get(attempt_id) or InputLimits()
+
+    def get_window_divisor(self, attempt_id: int) -> int:
+        """Return the divisor of an attempt, also of a whole one that the writer may yet fail."""
+        limits = self._input_limits.get(self.attempts[attempt_id].position)
+        return limits.window_divisor if limits else 1
+
+    def is_written_alone(self, segment: Segment) -> bool:
+        limits = self._input_limits.get(segment.position)
+        return limits is not None and limits.is_written_alone
+
+    def mark_written(self, segment: Segment) -> Attempt | None:
+        """Record that the writer has `segment`. Return its attempt if that is now whole."""
+        attempt = self.attempts[segment.attempt_id]
+        if segment.path:
+            if attempt.tracker is None:
+                attempt.tracker = SegmentTracker()
+            if not attempt.tracker.add(segment.path):
+                return None
+        attempt.tracker, attempt.is_whole = None, True
+        self.unwritten_count -= 1
+        self.running_limits.pop(attempt.attempt_id, None)
+        return attempt
+
+    def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:
+        """Route new segments to a stage. Those without rows skip to where segments converge."""
+        target_index = next(index for index in self.converging_indexes if index >= stage_index)
+        own_peer = self._context.peer
+        if paused_paths := self.paused_paths.get(target_index):
+            segments = self._park_segments(stage_index, target_index, segments, paused_paths)
+        movable, discarded = [], []
+        segments_by_host: dict[Peer, list[Segment]] = defaultdict(list)
+        for segment in segments:
+            if (attempt := self.attempts.get(segment.attempt_id)) is None:
+                self.release_segments([segment])
+                continue
+            if stage_index > self.first_user_index:
+                attempt.is_started = True
+            if attempt.options and segment.row_count and attempt.skips_stage(stage_index):
+                self.release_segments([segment])
+                segment.row_count, segment.size_bytes, segment.block = 0, 0, NO_BLOCK
+            required_host = attempt.get_required_host(stage_index) if attempt.options else None
+            segment.is_forwarded |= required_host == own_peer  # It is offered to no peer.
+            if target_index == stage_index or not segment.row_count:
+                segment.is_forwarded = False
+                hosts = attempt.hosts
+                host = hosts.get(target_index, attempt.writer) if hosts else attempt.writer
+                is_finished = target_index == self._context.write_index and host == own_peer
+                if attempt.role == "control" and is_finished:
+                    discarded.append(segment)
+                elif attempt.prefix and is_finished:
+                    segments_by_host[host] += self._extend_prefix(attempt.prefix, segment)
+                else:
+                    segments_by_host[host].append(segment)
+            elif required_host and required_host != own_peer:
+                segment.is_forwarded = False
+                destination = Destination(
+                    required_host.worker_id, required_host.address, stage_index
+                )
+                self.outboxes[destination].extend([segment])
+            elif attempt.role != "ordinary" and not segment.path:
+                self.queues[stage_index].prepend([segment])
+            elif attempt.role in REPLAY_ROLES:  # A worker or a commit waits for its first rows.
+                self.queues[stage_index].insert_after(segment, self._is_expedited)
+            else:
+                movable.append(segment)
+        self.queues[stage_index].extend(movable)
+        for host, converging in segments_by_host.items():
+            if host == own_peer:
+                self.queues[target_index].extend(converging)
+            else:
+                relay = self.find_relay(host, range(stage_index, target_index))
+                destination = relay or Destination(host.worker_id, host.address, target_index)
+                self.outboxes[destination].extend(converging)
+        if discarded:
+            self._discard_control_rows(discarded)
+
+    def set_paused_paths(self, target_index: int, paths: dict[int, SegmentPath | None]) -> None:
+        """Change `paused_paths`, and route the queued segments of those attempts again."""
+        for attempt_id, path in paths.items():
+            if path is None:
+                self.paused_paths[target_index].pop(attempt_id, None)
+            else:
+                self.paused_paths[target_index][attempt_id] = path
+        queues = [
+            *self._parked.items(),
+            *((i, self.queues[i]) for i in range(target_index) if i not in self.reorder_queues),
+            *((key.stage_index, outbox) for key, outbox in self.outboxes.items()),
+        ]
+        removed = [(index, queue.remove_attempts(set(paths))) for index, queue in queues]
+        for stage_index, segments in removed:
+            self.enqueue_segments(stage_index, segments)
+
+    def find_paused_attempts(self, stage_index: int) -> set[int]:
+        """Return the attempts of which a stage must emit no more rows for now."""
+        return {key for i, paths in self.paused_paths.items() if i > stage_index for key in paths}
+
+    def fill_block(self, offset: int, stage_index: int, segments: list[Segment]) -> None:
+        """Turn a reserved block into the `segments` that were written to it, and route them."""
+        stored = [segment for segment in segments if segment.block != NO_BLOCK]
+        end = stored[-1].offset + stored[-1].size_bytes if stored else offset
+        self._ledger.arena.share(offset, end - offset, len(stored))
+        self.enqueue_segments(stage_index, segments)
+
+    def is_obsolete(self, segment: Segment) -> bool:
+        """Return whether its attempt has ended, or the writer already has all of that attempt."""
+        attempt = self.attempts.get(segment.attempt_id)
+        return attempt is None or attempt.is_whole
+
+    def requeue_segments(self, stage_index: int, segments: list[Segment]) -> None:
+        """Return unprocessed segments to the front of their queue."""
+        self.release_segments([segment for segment in segments if self.is_obsolete(segment)])
+        self.queues[stage_index].prepend(
+            [segment for segment in segments if not self.is_obsolete(segment)]
+        )
+
+    def release_segments(self, segments: list[Segment]) -> None:
+        for block, reference_count in Counter([segment.block for segment in segments]).items():
+            if block != NO_BLOCK:
+                self._ledger.arena.release(block, reference_count)
+
+    def get_all_queues(self) -> list[SegmentQueue]:
+        return [
+            *self.queues,
+            *self.outboxes.values(),
+            *self._parked.values(),
+            self._prefix_segments,
+        ]
+
+    def iterate_segments(self, executors: Iterable[ExecutorState]) -> Iterator[Segment]:
+        """Yield the segments in all queues, in outgoing transfers and in tasks of `executors`."""
+        tasks = [task.segments for executor in executors for task in executor.tasks.values()]
+        return chain(*self.get_all_queues(), *self.outgoing_transfers.values(), *tasks)
+
+    def get_arena_limit(self) -> int:
+        """Return the bytes that heaps leave to the arena. Every window is a share of this."""
+        heap_bytes = max(self._ledger.heap_bytes + self.awaited_bytes, self.planned_heap_bytes)
+        running = self.running_limits.values()
+        divisor = max([limits.window_divisor for limits in running]) if running else 1
+        return max(MIN_ARENA_LIMIT_BYTES, (self._ledger.capacity_bytes - heap_bytes) // divisor)
+
+    def get_queue_limit(self, stage_index: int) -> float:
+        """Return the most bytes that may wait for a stage, apart from one block per producer."""
+        planned_bytes = max(self.queues[stage_index].limit_bytes, MIN_ARENA_LIMIT_BYTES / 4)
+        limit_bytes = min(planned_bytes, self.get_arena_limit() / 4)
+        is_write = stage_index == self._context.write_index
+        return min(limit_bytes, _MAX_WRITE_QUEUE_BYTES) if is_write else limit_bytes
+
+    def get_fill_level(self, stage_index: int, *, is_urgent: bool = False) -> float:
+        """Return how full a stage's window is. Producers get no credit from 1.0 on.
+
+        With `is_urgent`, only memory counts, and not how long the rows would wait.
+        """
+        limit_bytes = self.get_queue_limit(stage_index)
+        queue = self.queues[stage_index]
+        size_bytes, segment_count, row_level = queue.size_bytes, len(queue), 0.0
+        if queue.is_starved:
+            size_bytes = segment_count = 0
+        # Finished rows need no more computation, so only memory limits them.
+        elif stage_index < self._context.write_index and not is_urgent:
+            row_level = queue.row_count / queue.window_rows
+        for destination, outbox in self.outboxes.items():
+            if destination.stage_index == stage_index:
+                size_bytes += outbox.size_bytes
+                segment_count += len(outbox)
+        return max(row_level, size_bytes / limit_bytes, segment_count / MAX_SEGMENT_COUNT)
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        for queue in self.get_all_queues():
+            queue.handle_tick(elapsed_s)
+        for destination in [key for key, outbox in self.outboxes.items() if not outbox]:
+            del self.outboxes[destination]
+
+    def _park_segments(
+        self,
+        stage_index: int,
+        target_index: int,
+        segments: list[Segment],
+        paths: dict[int, SegmentPath],
+    ) -> list[Segment]:
+        """Park the paused ones of `segments` that have yet to reach their host. Return the rest."""
+        parked: list[Segment] = []
+        others: list[Segment] = []
+        for segment in segments:
+            is_paused = segment.row_count and segment.path > paths.get(
+                segment.attempt_id, segment.path
+            )
+            if is_paused and stage_index == target_index:
+                hosts = self.attempts[segment.attempt_id].hosts or {}
+                is_paused = hosts[target_index] != self._context.peer
+            (parked if is_paused else others).append(segment)
+        self._parked[stage_index].extend(parked)
+        return others
+
+    def _is_expedited(self, segment: Segment) -> bool:
+        return segment.attempt_id in self.expedited_ids
+
+    def _extend_prefix(self, prefix: OutputPrefix, segment: Segment) -> list[Segment]:
+        """Return the segments that the writer may get now that `segment` is finished."""
+        waiting = self._prefix_segments.remove_attempts({segment.attempt_id})
+        ready, waiting, surplus = prefix.select_segments([*waiting, segment])
+        self._prefix_segments.extend(waiting)
+        self.release_segments(surplus)
+        return ready
+
+    def _discard_control_rows(self, segments: list[Segment]) -> None:
+        self.release_segments(segments)
+        for segment in segments:
+            self.attempts[segment.attempt_id].has_rows |= segment.row_count > 0
+            if attempt := self.mark_written(segment):
+                self.settle_attempts([attempt.attempt_id], "done" if attempt.has_rows else "empty")

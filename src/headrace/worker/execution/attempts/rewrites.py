@@ -1,0 +1,39 @@
+"""Passes the coordinator's rewrite tasks to the local writer, and their outcomes back."""
+
+from headrace.protocol.messages.control import GrantRewrite, ReportRewrite
+from headrace.protocol.messages.executor import RewriteDone, RunRewrite
+from headrace.worker.commands import SendToExecutor
+from headrace.worker.context import RunContext
+from headrace.worker.execution.pools.executor_state import ExecutorState
+
+
+class RewriteRelay:
+    """The writer runs the tasks on threads, so the gate keeps them within the budget."""
+
+    def __init__(self, context: RunContext) -> None:
+        self._context = context
+        self._writer: ExecutorState | None = None
+        # The tasks that arrived while no writer was ready.
+        self._waiting: list[GrantRewrite] = []
+
+    def start_task(self, grant: GrantRewrite) -> None:
+        if (writer := self._writer) is None or writer.is_stopping:
+            self._waiting.append(grant)
+        elif grant.task_id not in writer.rewrite_ids:  # It is leased again after a reconnection.
+            writer.rewrite_ids.append(grant.task_id)
+            message = RunRewrite(grant.task_id, grant.task)
+            self._context.emit(SendToExecutor(writer.executor_id, message))
+
+    def set_writer(self, writer: ExecutorState) -> None:
+        self._writer, grants, self._waiting = writer, self._waiting, []
+        for grant in grants:
+            self.start_task(grant)
+
+    def finish_task(self, writer: ExecutorState, done: RewriteDone) -> None:
+        writer.rewrite_ids.remove(done.task_id)
+        report = ReportRewrite(self._context.run_id, done.task_id, done.outcome)
+        self._context.send_to_coordinator(report)
+
+    def handle_writer_exit(self, writer: ExecutorState) -> None:
+        for task_id in writer.rewrite_ids:
+            self._context.send_to_coordinator(ReportRewrite(self._context.run_id, task_id, None))

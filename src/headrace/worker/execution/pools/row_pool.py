@@ -1,0 +1,199 @@
+"""The pool of fused row-wise stages, whose executors run one task at a time."""
+
+import math
+from dataclasses import replace
+from functools import cached_property
+
+from headrace.protocol.messages.executor import RunTask, TaskDone
+from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.worker.events import TICK_INTERVAL_S
+from headrace.worker.execution.attempts.dataflow import MIN_ARENA_LIMIT_BYTES
+from headrace.worker.execution.pools.executor_state import ExecutorState
+from headrace.worker.execution.pools.pool import Pool
+from headrace.worker.planning.batches import round_batch_size
+from headrace.worker.planning.profile import StageBounds
+from headrace.worker.planning.stage_model import SLOW_START_S, TASK_S, compute_call_duration
+
+# Nothing is known about a stage in advance, so tasks start at one row and grow by this factor.
+_SLOW_START_FACTOR = 4
+# How long the last rows are expected to take while peers still send some.
+_ENDING_HORIZON_S = 0.5
+
+
+class RowPool(Pool):
+    """The plan's `running_count` executors run whenever they have rows and output credit.
+
+    Further ones, up to its `executor_count`, run while a core is idle, so that no core is lost to
+    an error of the plan or to the variance between inputs.
+    """
+
+    _slow_start_rows = 1
+
+    @cached_property
+    def _is_source(self) -> bool:
+        """Whether tasks turn a row into any number of rows, which they emit in order."""
+        return any(stage.kind == "flat_map" for stage in self.stages)
+
+    @cached_property
+    def _has_filter_or_flat_map(self) -> bool:
+        return self._is_source or any(stage.kind == "filter" for stage in self.stages)
+
+    @property
+    def _has_distinct_executors(self) -> bool:
+        """Whether an idle executor may get a task although another one gets none."""
+        return self.is_reordered
+
+    @property
+    def batch_rows(self) -> int:
+        fitting_rows = self._get_max_task_bytes() / max(1, self.monitor.meter.input_row_bytes)
+        row_count = min(self._slow_start_rows, fitting_rows, self._get_ending_rows())
+        return round_batch_size(row_count, min(self.plan.batch_rows, self._max_rows))
+
+    def dispatch_tasks(self) -> None:
+        for executor in self.executors if self.queue else ():
+            if executor.is_ready and not executor.tasks:
+                if self._may_run_task(executor):
+                    self._dispatch_task(executor)
+                elif not (self._has_distinct_executors or executor.is_retiring):
+                    break
+
+    def get_demand_rows(self) -> int:
+        if not self.executors:
+            return 1
+        if self.is_batched or self.layout.slot_count:
+            return self.queue.compute_refill_rows(sum(e.is_ready for e in self.executors))
+        return self.batch_rows if self._may_use_core() and self.has_output_room() else 0
+
+    def build_bounds(self) -> StageBounds:
+        split_count, split_share = self.monitor.find_split()
+        may_split = self.is_ending and not any(s.is_ordered for s in self.context.stages)
+        task_count = self.queue.row_count + self.count_calls(self.executors)
+        return replace(
+            super().build_bounds(),
+            max_batch_rows=self._max_rows,
+            task_count=task_count if may_split else math.inf,
+            split_count=split_count,
+            split_share=split_share,
+        )
+
+    def may_grant_block(self, executor: ExecutorState) -> bool:
+        if not super().may_grant_block(executor):
+            return False
+        if not self._is_source:
+            return True
+        is_paused = executor.emitting_id in self.flow.find_paused_attempts(self.stage_index)
+        return not is_paused and (executor.is_running or self._may_use_core())
+
+    def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
+        call_rows = super().record_task(executor, task, done)
+        next_rows = _SLOW_START_FACTOR * min(call_rows, self._slow_start_rows)
+        self._slow_start_rows = min(self._max_rows, max(self._slow_start_rows, next_rows))
+        return call_rows
+
+    def _dispatch_task(self, executor: ExecutorState) -> None:
+        if self.flow.expedited_ids and self._would_waste_timeout(executor):
+            executor.retire()
+            return
+        task = self._take_task(executor, self.batch_rows)
+        task.thread_count = self._compute_thread_count(executor) if self.is_model else 0
+        if self._has_filter_or_flat_map:
+            task.max_heap_bytes = self._compute_max_heap()
+        self._send_task(executor, task, task.batch_rows)
+
+    def _compute_max_heap(self) -> int:
+        ledger = self.context.ledger
+        heap_sizes = [
+            ledger.get_heap(pool.executors[0].executor_id)
+            if pool.executors
+            else int(pool.monitor.meter.peak_heap_bytes)
+            for pool in self._pools
+            if pool is not self
+        ]
+        return ledger.capacity_bytes - sum(heap_sizes) - MIN_ARENA_LIMIT_BYTES
+
+    def _would_waste_timeout(self, executor: ExecutorState) -> bool:
+        """Return whether the next input may hang again, and `executor` may be broken."""
+        segment = next(iter(self.queue))
+        attempt = self.flow.attempts.get(segment.attempt_id)
+        if segment.path or executor.open_segment or not (attempt and attempt.options):
+            return False
+        # The status is sampled once per tick.
+        failure_s = self.replacement.get_failure_time(executor.executor_id)
+        return attempt.options.timeout_stage_index in range(
+            self.stage_index, self.output_index
+        ) and (
+            executor.status.failed_attempt_id != NO_ATTEMPT
+            or self.context.now_s < failure_s + 2 * TICK_INTERVAL_S
+        )
+
+    def _compute_thread_count(self, executor: ExecutorState) -> int:
+        """Return the executor's part of the plan's threads, or 0 to leave them as they are."""
+        executor_count = len(self.executors) if self.is_model else self.plan.executor_count
+        thread_count, extra_count = divmod(self.plan.thread_count, executor_count)
+        thread_count += executor.slot_index < extra_count
+        return max(1, thread_count) if self.monitor.is_measured else 0
+
+    def _may_run_task(self, executor: ExecutorState) -> bool:
+        if executor.open_segment:
+            return self.queue.has_ready_segment(executor.open_segment)
+        return not executor.is_retiring and self._has_new_task() and self._may_start_task()
+
+    def _has_new_task(self) -> bool:
+        """Return whether an idle executor should start on queued rows, given a core."""
+        if not self.queue.has_ready_segment(None):
+            return False
+        if self.is_throttled and not self.layout.slot_count:
+            return False
+        busy_count = self.count_calls(self.executors)
+        if busy_count >= min(self.call_limit, self.plan.executor_count, self.input_call_limit):
+            return False
+        starts_inputs = self._is_source and not self.is_reordered
+        if starts_inputs and self.flow.find_paused_attempts(self.stage_index):
+            return False
+        # An input that is begun holds memory and cannot move, so a surplus executor waits longer.
+        is_surplus = self._is_source and busy_count >= self.plan.running_count
+        max_level = 0.5 if is_surplus and not self.context.is_out_of_inputs else 1
+        # A task whose first row takes longer than the next queue lasts must start before then.
+        return self.has_output_room(max_level=max_level) or self.monitor.has_late_output
+
+    def _may_start_task(self) -> bool:
+        return self._may_use_core()
+
+    def _may_use_core(self) -> bool:
+        """Return whether one more executor may run: by the plan, or on an idle core."""
+        running_count = sum([executor.is_running for executor in self.executors])
+        is_planned = running_count < self.plan.running_count and not self.yields_to_peers
+        return is_planned or self._has_idle_core()
+
+    def _has_work_for_another(self, starting_count: int) -> bool:
+        is_slow = self.monitor.meter.start_s > SLOW_START_S
+        # Quick starters at most double, so that their heaps are known before memory is gone.
+        max_count = self.plan.running_count if is_slow else len(self.executors) - starting_count
+        return (
+            starting_count < max_count
+            and not any(executor.is_ready and executor.is_idle for executor in self.executors)
+            and (is_slow or self.queue.row_count > starting_count * self.batch_rows)
+            and bool(self.counters.output_rows or self.monitor.meter.running_heap.weight)
+            and self._has_new_task()
+            and self._may_start_task()
+        )
+
+    def _get_ending_rows(self) -> float:
+        """Return a task's share of the worker's last rows, so that all executors end together."""
+        has_others = self.context.has_peers or self.plan.executor_count > 1
+        if not (self.context.is_out_of_inputs and has_others):
+            return math.inf
+        row_count = 0.0
+        for pool in self._pools[: self._pools.index(self)]:
+            if pool.executors:
+                running_rows = sum([executor.task_rows for executor in pool.executors])
+                row_count = (
+                    row_count + pool.queue.row_count + running_rows / 2
+                ) * pool.monitor.expansion
+        row_count += self.queue.row_count
+        share_rows = row_count / (1 + len(self.executors))
+        cost = self.monitor.meter.call_cost
+        min_s = compute_call_duration(cost.call_s, cost.call_s) if cost.call_s > TASK_S else 0.0
+        if self.queue.remote_fill.rate > 1:  # Rows from peers may keep coming for long.
+            min_s = compute_call_duration(cost.call_s + TASK_S, _ENDING_HORIZON_S)
+        return max(share_rows, min_s / max(cost.row_s, 1e-9))
