@@ -7,10 +7,10 @@ from pathlib import Path
 import pytest
 
 import headrace as hr
-from headrace.table.commit.job_order import find_unfinished_job
 from headrace.table.delta.table_store import TableStore
 from tests.support.fault_cluster import TIMEOUT_S, FaultCluster
 from tests.support.table_jobs import read_columns
+from tests.support.tickets import find_unfinished_job
 
 pytestmark = pytest.mark.slow
 

@@ -20,12 +20,7 @@ from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import StoreUnavailableError
 from headrace.table.commit import job_order
 from headrace.table.commit.job_marker import build_marker_path
-from headrace.table.commit.job_order import (
-    TableBusyError,
-    find_unfinished_job,
-    take_ticket,
-    wait_for_table,
-)
+from headrace.table.commit.job_order import TableBusyError, take_ticket, wait_for_table
 from headrace.table.commit.job_owner import compute_owner, fence_job
 from headrace.table.commit.job_result import (
     JobEndedError,
@@ -49,6 +44,7 @@ from tests.support.table_runs import (
     run_job,
     submit_job,
 )
+from tests.support.tickets import find_unfinished_job
 
 OLD, NEW = {"a": TWO_ROWS, "b": TWO_ROWS}, {"a": THREE_ROWS, "b": THREE_ROWS}
 

@@ -50,20 +50,6 @@ def take_ticket(store: TableStore, job_id: str, *, must_exist: bool = False) -> 
             return number, ticket.first_unfinished < number
 
 
-def find_unfinished_job(store: TableStore) -> str | None:
-    """Return the id of a job or deletion that is queued or running on the table, or None.
-
-    One whose coordinator was killed counts until a later one commits. One without a ticket, which
-    an earlier release has submitted, does not count.
-    """
-    writer = _load_writer(store)
-    if _is_unfinished(store, writer, writer.ticket):
-        return _read_job_id(store, writer.ticket)
-    last_number = _find_last_ticket(store, writer.ticket)
-    number = _find_first_unfinished(store, writer, last_number)
-    return _read_job_id(store, number) if number <= last_number else None
-
-
 def wait_for_table(store: TableStore, job_id: str, ticket: int) -> bool:
     """Wait until `check_order` passes, and return whether a lower ticket is unfinished.
 
