@@ -35,7 +35,7 @@ def debug_input(
 
     Nothing is written. Breakpoints work, and no memory budget or timeout applies.
     """
-    from headrace.executor.inline import run_stages_inline
+    from headrace.executor.inline import InlineRunner
     from headrace.sources.manifest import open_manifest
 
     pipeline = load_pipeline(pipeline_file, script_arguments).pipeline
@@ -58,8 +58,9 @@ def debug_input(
         with (
             redirect_stdout(cast(TextIO, _EscapedStream(sys.stdout))),
             redirect_stderr(cast(TextIO, _EscapedStream(sys.stderr))),
+            InlineRunner(spec.stages) as runner,
         ):
-            for row in run_stages_inline(spec.stages, record):
+            for row in runner.iterate_rows(record):
                 values = (f"{name}={_describe_value(value)}" for name, value in row.items())
                 print_text(" ".join(values))
                 row_count += 1

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import pickle
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from queue import SimpleQueue
@@ -78,12 +78,6 @@ class InlineRunner(contextlib.ExitStack):
             call.result()
 
         return lambda rows: chain.from_iterable(map(iterate_call, rows))
-
-
-def run_stages_inline(stages: list[StageSpec], record: InputRecord) -> Iterator[Row]:
-    """Yield the rows that would be written for `record`."""
-    with InlineRunner(stages) as runner:
-        yield from runner.iterate_rows(record)
 
 
 def _fetch_objects(rows: Rows) -> Rows:

@@ -6,22 +6,20 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageContractError
-from headrace.executor.failures.retries import (
-    CallRepeater,
-    RetryBudget,
-    RetryingFunction,
-    start_generator,
-)
+from headrace.executor.failures.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.executor.instances import StageInstance, construct_instance
 from headrace.executor.runners.groups import GroupIterator
 from headrace.executor.state_checks.isolation import isolate_row
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.status_cell import BACKOFF
+
+if TYPE_CHECKING:
+    from headrace.executor.failures.retry_process import RetryProcess
 
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
@@ -85,7 +83,9 @@ class StageChain:
             rows = run_stage(self._isolate_rows(index, rows) if index else rows)
         return rows
 
-    def enable_retries(self, index: int, budget: RetryBudget, process: CallRepeater | None) -> None:
+    def enable_retries(
+        self, index: int, budget: RetryBudget, process: "RetryProcess | None"
+    ) -> None:
         """Repeat the failed calls of a stage in `process`, or else in this one."""
         stage, function = self._stages[index], self._functions[index]
         repeat_function = process.repeat_call if process else function

@@ -41,6 +41,7 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 _RETRIED_KINDS = ("map", "filter", "flat_map", "map_batches")
+_STREAM_DECODERS = (VideoDecoder, AudioDecoder)
 
 
 @dataclass(frozen=True, repr=False, eq=False)
@@ -303,7 +304,7 @@ class Pipeline:
                 with a row that does not fit gets an error entry.
         """
         table_uri = self._normalize_output_uri(uri, "_delta_log/0.json")
-        for storer in (stage.factory.fn for stage in self.stages if stage.factory):
+        for storer in (stage.fn for stage in self.stages):
             if isinstance(storer, FileStorer) and is_within(storer.root_uri, table_uri):
                 raise ConfigurationError(
                     f"store_files writes to {redact_text(storer.root_uri)}, inside the table, "
@@ -467,6 +468,8 @@ class Pipeline:
             # Before the first flat_map, an input has one row.
             is_expanded = any(earlier.kind == "flat_map" for earlier in specs)
             has_ordered_stage = any(later.is_stateful for later in self.stages[index + 1 :])
+            can_split = isinstance(stage.fn, _STREAM_DECODERS) and hasattr(stage.fn, "split_row")
+            root_uri = stage.fn.root_uri if isinstance(stage.fn, FileStorer) else ""
             spec = StageSpec(
                 name=name,
                 kind=stage.kind,
@@ -482,21 +485,20 @@ class Pipeline:
                 volatile_files=self.volatile_files,
                 is_async=stage.is_async,
                 reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
-                is_splittable=not is_expanded and not has_ordered_stage and _can_split(stage),
-                fresh_column=_get_fresh_column(stage),
+                is_splittable=not is_expanded and not has_ordered_stage and can_split,
+                # A subclass may keep its frames.
+                fresh_column="frame" if type(stage.fn) is VideoDecoder else None,
                 feeds_writer=self.table_uri is not None and index == len(self.stages) - 2,
                 max_concurrency=stage.max_concurrency,
-                output_directory=(directory := _get_output_directory(stage)),
+                output_directory=(directory := root_uri if root_uri.startswith("/") else ""),
                 client_file_system=directory and identify_root_file_system(),
             )
             specs.append(spec)
         return specs
 
     def _has_stream_decoder(self, index: int) -> bool:
-        factory = self.stages[index].factory if index < len(self.stages) else None
-        if factory is not None and isinstance(factory.fn, ChecksumVerifier):
-            return self._has_stream_decoder(index + 1)
-        return factory is not None and isinstance(factory.fn, VideoDecoder | AudioDecoder)
+        functions = (s.fn for s in self.stages[index:] if not isinstance(s.fn, ChecksumVerifier))
+        return isinstance(next(functions, None), _STREAM_DECODERS)
 
     def _add_stage(self, stage: Stage) -> Self:
         if self.table_uri is not None:
@@ -507,27 +509,11 @@ class Pipeline:
 
 
 def _add_seeds(spec: StageSpec, stage: Stage) -> StageSpec:
-    cls = stage.factory and stage.factory.fn
-    if not isinstance(cls, type) or cls.__module__.startswith("headrace."):
+    if not isinstance(stage.fn, type) or stage.fn.__module__.startswith("headrace."):
         return spec
     return structs.replace(
         spec, torch_state=read_torch_state(), seeded_modules=list_seeded_modules()
     )
-
-
-def _get_output_directory(stage: Stage) -> str:
-    storer = stage.factory.fn if stage.factory else None
-    return storer.root_uri if isinstance(storer, FileStorer) and storer.root_uri[0] == "/" else ""
-
-
-def _can_split(stage: Stage) -> bool:
-    decoder = stage.factory.fn if stage.factory else None
-    return isinstance(decoder, VideoDecoder | AudioDecoder) and hasattr(decoder, "split_row")
-
-
-def _get_fresh_column(stage: Stage) -> str | None:
-    # A subclass may keep its frames.
-    return "frame" if stage.factory and type(stage.factory.fn) is VideoDecoder else None
 
 
 def _encode_schema(schema: "pa.Schema") -> str:

@@ -65,10 +65,6 @@ class StateHasher(GraphHasher):
         self.definitions: list[object] = []
         self.arrays: list[object] = []
 
-    def compute_digest(self, value: object) -> str:
-        self.hash_value("", value)
-        return self.get_digests()[""]
-
     def _list_children(self, value: Any, *, is_sorted: bool) -> list[Any]:
         if self._is_ordered and type(value) in _TABLE_TYPES and len(value) >= _MIN_TABLE_LENGTH:
             # For built-in values, this is ten times faster than a walk in Python.

@@ -48,9 +48,8 @@ def is_process_value(value: object) -> bool:
 
 def mask_process_values(arguments: Any) -> Any:
     """Return a tuple or dict without its process values, or `arguments` itself if it has none."""
-    items = arguments.items() if type(arguments) is dict else enumerate(arguments)
-    masked = {key: ... for key, value in items if is_process_value(value)}
     values = arguments if type(arguments) is dict else dict(enumerate(arguments))
+    masked = {key: ... for key, value in values.items() if is_process_value(value)}
     return values | masked if masked else arguments
 
 

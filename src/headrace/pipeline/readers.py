@@ -89,9 +89,7 @@ def read_results(uri: Uri, columns: Iterable[str] | None = None) -> Pipeline:
     """
     from headrace.sources.result_reader import ResultReader  # It imports pyarrow.
 
-    names = None
-    if columns is not None:
-        names = tuple(dict.fromkeys(validate_column_names("columns", columns)))
+    names = _build_selection(columns, None, None).columns
     source = ResultSource(normalize_uri(uri).rstrip("/"), names)
     stage = build_stage("flat_map", ResultReader(names), {"name": "read_results"})
     return Pipeline(source, (replace(stage, is_built_in=True),))

@@ -79,6 +79,10 @@ class Stage:
     def method_name(self) -> str:
         return "flat_map_groups" if self.is_grouped else self.kind
 
+    @property
+    def fn(self) -> Callable[..., Any] | None:
+        return self.factory.fn if self.factory else None
+
 
 def build_stage(
     kind: StageKind,
@@ -103,20 +107,26 @@ def build_stage(
         _check_name("stage", name)
     if not isinstance(timeout_s, int | float) or not 0 < timeout_s < math.inf:
         raise ConfigurationError(f"timeout_s must be a positive, finite number, not {timeout_s!r}")
-    is_async = _has_property(fn, inspect.iscoroutinefunction, inspect.isasyncgenfunction)
+    function = fn
+    while isinstance(function, functools.partial):
+        function = function.func
+    function_name = _get_function_name(function)
+    call = f"{label}({function_name or 'lambda'})"
+    is_async = _has_property(function, inspect.iscoroutinefunction, inspect.isasyncgenfunction)
     if is_async and (is_grouped or kind not in ("map", "flat_map")):
-        raise ConfigurationError(
-            f"{label}({_get_function_name(fn)}): only map and flat_map accept an async function"
-        )
-    is_generator = _has_property(fn, inspect.isgeneratorfunction, inspect.isasyncgenfunction)
+        raise ConfigurationError(f"{call}: only map and flat_map accept an async function")
+    is_generator = _has_property(function, inspect.isgeneratorfunction, inspect.isasyncgenfunction)
     if is_generator and kind != "flat_map":
-        raise ConfigurationError(
-            f"{label}({_get_function_name(fn)}): only flat_map accepts a generator function"
-        )
+        raise ConfigurationError(f"{call}: only flat_map accepts a generator function")
+    if kind not in ("fetch", "write") and not callable(fn):
+        raise ConfigurationError(f"{label}() needs a function or a class, not {type(fn).__name__}")
+    # A class, a callable object or a method.
+    has_instance = not inspect.isfunction(function)
+    namespaces = (frame.f_globals for frame, _ in traceback.walk_stack(inspect.currentframe()))
     return Stage(
         kind=kind,
-        factory=None if kind in ("fetch", "write") else _build_factory(label, fn, options),
-        default_name=default_name or _get_function_name(fn) or label,
+        factory=None if fn is None else _build_factory(call, fn, options),
+        default_name=default_name or function_name or label,
         name=name,
         resources=_validate_stage_resources(options.get("resources")),
         batch_size=validate_optional_count("batch_size", batch_size),
@@ -125,16 +135,8 @@ def build_stage(
         max_concurrency=validate_optional_count("max_concurrency", options.get("max_concurrency")),
         is_grouped=is_grouped,
         is_async=is_async,
-        is_stateful=is_grouped or (label == "flat_map" and not is_async and _has_instance(fn)),
-        root_directories=frozenset(
-            filter(
-                None,
-                (
-                    find_root_directory(f.f_globals)
-                    for f, _ in traceback.walk_stack(inspect.currentframe())
-                ),
-            )
-        ),
+        is_stateful=is_grouped or (label == "flat_map" and not is_async and has_instance),
+        root_directories=frozenset(filter(None, map(find_root_directory, namespaces))),
         is_built_in=default_name is not None,
     )
 
@@ -235,30 +237,17 @@ def _check_name(category: str, name: object) -> None:
 
 def _get_function_name(fn: object) -> str | None:
     """Return the name of a function, class or callable object, or None for a lambda."""
-    while isinstance(fn, functools.partial):
-        fn = fn.func
     name: str = getattr(fn, "__name__", type(fn).__name__)
     return name if _NAME_PATTERN.fullmatch(name) else None
 
 
-def _has_instance(fn: object) -> bool:
-    """Return whether `fn` is a class, a callable object or a method, and not a plain function."""
-    while isinstance(fn, functools.partial):
-        fn = fn.func
-    return not inspect.isfunction(fn)
-
-
 def _has_property(fn: object, *predicates: Callable[[object], bool]) -> bool:
     """Return whether one of `predicates` holds for `fn` or its `__call__` method."""
-    while isinstance(fn, functools.partial):
-        fn = fn.func
     functions = (fn, fn.__call__) if callable(fn) else ()
     return any(predicate(function) for predicate in predicates for function in functions)
 
 
-def _build_factory(method: str, fn: object, options: Mapping[str, Any]) -> StageFactory:
-    if not callable(fn):
-        raise ConfigurationError(f"{method}() needs a function or a class, not {type(fn).__name__}")
+def _build_factory(label: str, fn: Callable[..., Any], options: Mapping[str, Any]) -> StageFactory:
     for option in ("fn_args", "fn_constructor_args"):
         value = options.get(option)
         if isinstance(value, str | bytes) or not isinstance(value, Iterable | None):
@@ -270,7 +259,6 @@ def _build_factory(method: str, fn: object, options: Mapping[str, Any]) -> Stage
         tuple(options.get("fn_constructor_args") or ()),
         dict(options.get("fn_constructor_kwargs") or {}),
     )
-    label = f"{method}({_get_function_name(fn) or 'lambda'})"
     if isinstance(fn, type):
         if "__call__" not in dir(fn):
             raise ConfigurationError(f"{label}: a stage class needs a __call__ method")

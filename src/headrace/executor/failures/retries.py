@@ -9,10 +9,10 @@ import math
 import random
 import sys
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import Any, Protocol, TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -82,7 +82,7 @@ class RetryBudget:
         self.expects_failures = False
         self._get_attempt_id = get_attempt_id
         self._is_evidence = is_evidence
-        self._buckets: dict[str, _TokenBucket] = {}
+        self.buckets = defaultdict[str, _TokenBucket](_TokenBucket)
         # By attempt id, oldest first.
         self._timeouts_s: dict[int, float] = {}
 
@@ -107,12 +107,7 @@ class RetryBudget:
         Rows are compared only if such an error has passed before. Otherwise an input with several
         invalid rows, which concurrent calls reach in any order, would seem to fail at random.
         """
-        return row_key if self.get_bucket(type(error).__name__).has_recovered else 0
-
-    def get_bucket(self, error_type: str) -> _TokenBucket:
-        if error_type not in self._buckets:
-            self._buckets[error_type] = _TokenBucket()
-        return self._buckets[error_type]
+        return row_key if self.buckets[type(error).__name__].has_recovered else 0
 
 
 class CallRetries:
@@ -147,7 +142,7 @@ class CallRetries:
         """Return the delay before the next try of the call, or None if it has failed for good."""
         if not may_be_transient(error):
             return None
-        now_s, bucket = time.monotonic(), self._budget.get_bucket(type(error).__name__)
+        now_s, bucket = time.monotonic(), self._budget.buckets[type(error).__name__]
         if bucket is not self._bucket:
             bucket.refill_tokens(now_s)
             self._start_s = self._start_s if self._bucket else now_s
@@ -195,14 +190,6 @@ class CallRetries:
         if bucket.has_recovered:
             return _FREE_RETRY_COUNT
         return _INITIAL_FREE_RETRY_COUNT * self._has_other_rows
-
-
-class CallRepeater(Protocol):
-    """Repeats a stage's failed calls outside the process in which they have failed."""
-
-    def prepare_call(self, row: Row) -> bool: ...
-
-    def repeat_call(self, row: Row) -> Any: ...
 
 
 class RetryingFunction:

@@ -21,6 +21,7 @@ import struct
 import sys
 import traceback
 from collections.abc import Callable
+from functools import partial
 from typing import NoReturn
 
 from headrace.libc import (
@@ -147,13 +148,8 @@ def _adopt_orphans() -> None:
 
 def _restore_sigterm_in_children() -> None:
     """Keep `multiprocessing.Process.terminate` working, even immediately after the fork."""
-
-    def block_signal() -> None:
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-
-    def unblock_signal() -> None:
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
-
+    block_signal = partial(signal.pthread_sigmask, signal.SIG_BLOCK, [signal.SIGTERM])
+    unblock_signal = partial(signal.pthread_sigmask, signal.SIG_UNBLOCK, [signal.SIGTERM])
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     os.register_at_fork(
         before=block_signal, after_in_parent=unblock_signal, after_in_child=unblock_signal

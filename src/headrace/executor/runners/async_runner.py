@@ -44,7 +44,6 @@ from headrace.protocol.messages.executor import (
     SetConcurrency,
     SupervisorMessage,
 )
-from headrace.protocol.messages.failure import FailureKind
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE, UNKNOWN_ROW
@@ -97,7 +96,6 @@ class _OpenTask:
     # Its calls that have not ended, plus one until all have been started.
     pending_count: int = 1
     call_count: int = 0
-    repeated_count: int = 0
     busy_s: float = 0.0
 
 
@@ -347,7 +345,6 @@ class AsyncRunner:
             self._success_counts[call.segment.attempt_id] += 1
         if retries:
             retries.record_success()
-            call.open_task.repeated_count += 1
         while held_rows:
             yield held_rows.popleft(), False
         while item is not None:
@@ -375,13 +372,12 @@ class AsyncRunner:
             if call.segment.attempt_id in self._abandoned_ids:
                 return
             cause = self._build_timeout_error() if call.is_timed_out else error
-            kind: FailureKind = "timeout" if call.is_timed_out else "error"
             failed = self._find_first_failed_call(call) if call.row_key else call
             self._fail_attempt(
                 call.segment.attempt_id,
                 cause,
-                index or failed.row_key,
-                kind,
+                row_key=index or failed.row_key,
+                kind="timeout" if call.is_timed_out else "error",
                 is_repeated=not index,
                 row_index=None if index else failed.segment.first_row_index,
             )
@@ -431,21 +427,10 @@ class AsyncRunner:
         name, timeout_s = self._stage.name, self._stage.timeout_s
         return TimeoutError(f"stage {name!r} did not return within timeout_s={timeout_s:g}")
 
-    def _fail_attempt(
-        self,
-        attempt_id: int,
-        error: BaseException,
-        row_key: int = 0,
-        kind: FailureKind = "error",
-        *,
-        is_repeated: bool = False,
-        row_index: int | None = None,
-    ) -> None:
+    def _fail_attempt(self, attempt_id: int, error: BaseException, **details: Any) -> None:
+        """`details` are the optional arguments of `ExecutorContext.fail_attempt`."""
         if attempt_id not in self._abandoned_ids:
-            fail_attempt = partial(
-                self._context.fail_attempt, is_repeated=is_repeated, row_index=row_index
-            )
-            self._post(partial(fail_attempt, attempt_id, error, row_key, kind))
+            self._post(partial(self._context.fail_attempt, attempt_id, error, **details))
             self._abandon_attempts({attempt_id})
 
     def _abandon_attempts(self, attempt_ids: set[int]) -> None:

@@ -4,13 +4,11 @@ import itertools
 from dataclasses import dataclass, field
 from typing import NoReturn
 
-from msgspec.structs import replace
-
 from headrace.batch.columns import Row, iterate_rows
-from headrace.batch.sequence import extend_path
 from headrace.errors import StageOutputError
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.runners.output import SegmentWriter
+from headrace.executor.runners.parts import create_child
 from headrace.protocol.messages.executor import DiscardAttempts, RunTask
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE
@@ -88,10 +86,7 @@ class FetchRunner:
                     f"its columns are {list(row)}"
                 )
             # Rows arrive in any order, so each becomes a segment of its own.
-            source = segment
-            if segment.row_count > 1:
-                is_last = index == segment.row_count - 1
-                source = replace(segment, path=extend_path(segment.path, index, is_last))
+            source = create_child(segment, index, segment.row_count, 1)
             key = next(self._keys)
             self._fetcher.submit(key, uri)
             self._requests[key] = (open_task, source, row)

@@ -26,6 +26,10 @@ class GraphHasher(ABC):
     def get_digests(self) -> dict[str, str]:
         return {part: h.hexdigest()[:DIGEST_CHARACTERS] for part, h in self._hashes.items()}
 
+    def compute_digest(self, value: object, max_objects: float = math.inf) -> str:
+        self.hash_value("", value, max_objects)
+        return self.get_digests()[""]
+
     def hash_value(self, part: str, root: object, max_objects: float = math.inf) -> None:
         digest = self._hashes.setdefault(part, hashlib.sha256())
         visited = self._visited.setdefault(part, {})
@@ -76,6 +80,4 @@ class GraphHasher(ABC):
         return ["set", *keys]
 
     def _compute_sort_key(self, value: object) -> str:
-        hasher = self._create_hasher()
-        hasher.hash_value("", value, _SORT_KEY_OBJECTS)
-        return hasher.get_digests()[""]
+        return self._create_hasher().compute_digest(value, _SORT_KEY_OBJECTS)

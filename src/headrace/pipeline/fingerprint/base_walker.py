@@ -117,8 +117,7 @@ class BaseWalker(ProgramHasher):
         if not self._is_item:
             self._record_process_value(part, value)
         if part.startswith("fn_") and (masked := mask_process_values(value)) is not value:
-            (hasher := self._create_hasher()).hash_value(part, masked)
-            self._masked_digests[part] = hasher.get_digests()[part]
+            self._masked_digests[part] = self._create_hasher().compute_digest(masked)
 
     def compute_digests(self) -> dict[str, str]:
         while self._values:
