@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from headrace.export.page_checksums import check_page_checksums
 from headrace.export.records import CopyTask, ExportSchema
 from headrace.export.vectors import fix_lengths, list_vector_columns, measure_lengths, merge_lengths
 from headrace.table.reading import data_files
-from headrace.table.writing.parquet_metadata import check_page_checksums
 
 
 class VectorLengthError(Exception):
@@ -61,7 +61,7 @@ class SourceFile:
         with local_path.open("rb") as copy, ThreadPoolExecutor(1) as pool:
             # The disk writes the copy meanwhile. That of a bucket is only temporary.
             sync = pool.submit(os.fsync, copy.fileno()) if self._is_target_local else None
-            check_page_checksums(copy, self._file.metadata)
+            check_page_checksums(copy.fileno(), self._file.metadata)
             if sync:
                 sync.result()
 
@@ -70,7 +70,7 @@ class SourceFile:
         delta_schema = self._export_schema.delta_schema
         file_schema = data_files.build_file_schema(delta_schema)
         vector_names = list_vector_columns(file_schema)
-        for batch in _read_ahead(self._iterate_batches()):
+        for batch in self._iterate_batches():
             rows = pa.Table.from_batches([batch])
             rows = data_files.conform_rows(rows, delta_schema, file_schema)
             lengths = measure_lengths(rows, vector_names)
@@ -88,12 +88,3 @@ class SourceFile:
         with pa.OSFile(self._uri) as file:
             reader = data_files.DataFileReader(file, metadata=self._file.metadata)
             yield from data_files.iterate_rows(reader)
-
-
-def _read_ahead(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-    """Decode the next batch while the caller encodes one, so that a small change uses two cores."""
-    with ThreadPoolExecutor(1) as pool:
-        future = pool.submit(next, batches, None)
-        while (batch := future.result()) is not None:
-            future = pool.submit(next, batches, None)
-            yield batch

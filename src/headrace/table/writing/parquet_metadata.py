@@ -10,15 +10,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any
+from typing import IO, Any
 
 import pyarrow as pa
 from thrift.protocol.TCompactProtocol import TCompactProtocol
-from thrift.Thrift import TException, TType
+from thrift.Thrift import TType
 from thrift.transport.TTransport import TMemoryBuffer
-
-if TYPE_CHECKING:
-    import pyarrow.parquet as pq
 
 _Struct = dict[int, tuple[int, Any]]
 
@@ -27,8 +24,6 @@ _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
 _PLAIN, _RLE, _RLE_DICTIONARY = 0, 3, 8
 # Nested columns have no statistics, so their page headers are far smaller.
 _MAX_HEADER_BYTES = 1024
-# Arrow writes up to four bounds of 4 KiB each.
-_MAX_FLAT_HEADER_BYTES = 17 * 1024
 # By page type: the field of its own header, and those of the encoding and the statistics in that.
 _PAGE_FIELD_IDS = {_DATA_PAGE: (5, 2, 5), _DICTIONARY_PAGE: (7, 2, None), _DATA_PAGE_V2: (8, 4, 8)}
 _CODECS = {"none": 0, "snappy": 1, "zstd": 6}
@@ -99,26 +94,9 @@ def has_page_checksum(source: IO[bytes], offset: int) -> bool:
     return bool(field[2] == 4)
 
 
-def check_page_checksums(source: IO[bytes], metadata: "pq.FileMetaData") -> None:
-    """Raise `ArrowInvalid` if a page is corrupt. Unlike Arrow's check, this decodes no value."""
-    for group in map(metadata.row_group, range(metadata.num_row_groups)):
-        for chunk in map(group.column, range(group.num_columns)):
-            offset = chunk.dictionary_page_offset or chunk.data_page_offset
-            end = offset + chunk.total_compressed_size
-            try:
-                if offset < end and has_page_checksum(source, offset):
-                    source.seek(offset)
-                    while (offset := source.tell()) < end:
-                        _read_page(source, min(end - offset, _MAX_FLAT_HEADER_BYTES))
-            except (TException, EOFError, LookupError, TypeError, ValueError):
-                raise pa.ArrowInvalid(f"the page at byte {offset} is corrupt") from None
-
-
-def _read_page(
-    source: IO[bytes], max_header_bytes: int = _MAX_HEADER_BYTES
-) -> tuple[_Struct, memoryview]:
+def _read_page(source: IO[bytes]) -> tuple[_Struct, memoryview]:
     """Return the header and the body of the next page."""
-    offset, buffer = source.tell(), TMemoryBuffer(source.read(max_header_bytes))
+    offset, buffer = source.tell(), TMemoryBuffer(source.read(_MAX_HEADER_BYTES))
     header = _read_value(TCompactProtocol(buffer), TType.STRUCT)
     source.seek(offset + buffer.cstringio_buf.tell())
     body = memoryview(source.read(header[3][1]))
