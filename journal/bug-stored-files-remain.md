@@ -32,6 +32,10 @@ The hard part is an input that is processed again while a vacuum runs. Its put f
 OWNER is recorded per table URI. So a copy stores its objects apart and cannot erase the original's. A moved table looks like a copy, and its vacuum
 names the directories that remain. Replay compares two names without their owner, input and generation, so tables of earlier releases and copies pass.
 
-**Cost.** Equal bytes of two inputs are stored twice. A directory per input, and three reads of the table per executor.
+**Cost.** Equal bytes of two inputs are stored twice. Three reads of the table per executor, and a directory per input: 10,000 files of 20 kB to a local disk took 4.9 to 5.5 s instead of 4.3 to 4.6 with one
+per input, and 4.2 to 4.8 s instead of 3.9 to 4.6 with 20 (three alternating runs).
 
 **Tests.** `tests/end_to_end/test_stored_file_deletion.py`.
+
+**What an independent test broke.** A vacuum of a moved table forgot its deletions. A stage that kept only the key of a URI was refused by replay after each erasure. A cumulative
+list of takedowns restarted the retention every week, so nothing was ever erased: now only the removal of an outcome restarts it. After an erasure, a replayed input still stores its objects once more.

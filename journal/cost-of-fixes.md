@@ -20,3 +20,16 @@ The cause for `dirty` was traced. The others are read from the code.
 - `weekly`: the repeated calls that [check a batch's order](bug-reordered-batch.md).
 - `dirty`: an input that hangs gets its entry only after [15 s](bug-short-hangs.md), which a short job spends at its end. That explains 15.3 s of the difference.
 - H.264: the cores idle for 15 to 17% of the job, where they idled for 4 to 5%. The benchmark submits to a new coordinator without `--state`, which [waits 1.5 s](bug-job-order-gaps.md). [The head of every packet](bug-joined-video-segment.md) of a local MP4 file is also read before any is skipped.
+
+## After tickets, observed files and the check of joining workers
+
+Release 187154c against b5df334 (7d8f5f2 with faults), alternately, three runs each, on 16 idle cores with new seeds. No run had a violation.
+
+| Efficiency | 187154c | Now |
+|---|---|---|
+| `weekly` | 0.920 to 0.925 | 0.963 to 0.967 |
+| `weekly` with kills and pauses | 0.769 to 0.786 | 0.779 to 0.839 |
+| `images` | 0.785 to 0.828 | 0.888 to 0.913 |
+
+The expected result was a loss. Two changes explain the gain, and were not measured apart: a new coordinator no longer waits 1.5 s, and only one executor continues the order probe, which
+lowered the rows computed per committed row from 1.015-1.035 to 1.007-1.012.

@@ -95,6 +95,13 @@ def test_constructor_that_sets_a_seed_may_draw(run_executors, seed, is_equal):
     assert (first["name"] == second["name"], first["w"] == second["w"]) == (is_equal, is_equal)
 
 
+@pytest.mark.xfail(reason="the later seed hides the draw", strict=True, raises=AssertionError)
+def test_constructor_that_draws_before_it_sets_a_seed_is_refused(run_executors):
+    first, second = run_executors("self.w = np.random.random(); np.random.seed(0)")
+
+    assert isinstance(first, str) or first["w"] == second["w"]
+
+
 def test_constructor_may_set_the_seeds_with_a_helper_of_a_module(run_executors, tmp_path):
     (tmp_path / "seeds.py").write_text(
         "from numpy.random import seed\nfrom random import seed as seed_random\n"
