@@ -10,19 +10,13 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from headrace.batch.columns import (
-    Columns,
-    Record,
-    concatenate_columns,
-    copy_value,
-    validate_batch_output,
-)
+from headrace.batch.columns import Columns, concatenate_columns, copy_value, validate_batch_output
 from headrace.batch.foreign import find_index_order
 from headrace.executor.failures.retries import CallRetries
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.process.threads import set_thread_count
 from headrace.executor.runners.buffers import BufferPool
-from headrace.executor.runners.parts import Batch, count_batch_rows
+from headrace.executor.runners.parts import Batch, count_batch_rows, take_rows
 from headrace.executor.runners.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
 from headrace.executor.state_checks.isolation import find_shared_columns
@@ -69,7 +63,7 @@ class Call:
     def stack_rows(self, buffers: BufferPool) -> None:
         chunks = [chunk for part in self.parts for chunk in part.chunks]
         if self.row_count < count_batch_rows(self.parts):
-            chunks = _take_first_rows(chunks, self.row_count)
+            chunks = take_rows(chunks[::-1], self.row_count)
         self.batch = stack_chunks(chunks, self.row_count, buffers)
         self.samples = sample_columns(self.batch)
         self.batch_bytes = sum(column.nbytes for column in self.batch.values())
@@ -186,12 +180,3 @@ class BatchCaller:
             if type(values) is not np.ndarray and (order := find_index_order(values)) is not None
         }
         return BatchResult(columns, orders, call.samples, call.batch_bytes)
-
-
-def _take_first_rows(chunks: list[Record], row_count: int) -> list[Record]:
-    first_chunks: list[Record] = []
-    for chunk in chunks:
-        if row_count > 0:
-            first_chunks.append(chunk.slice_rows(0, row_count) if type(chunk) is Columns else chunk)
-            row_count -= chunk.row_count if type(chunk) is Columns else 1
-    return first_chunks

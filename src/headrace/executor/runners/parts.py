@@ -34,20 +34,25 @@ class Part(Struct, gc=False):
         chunks = self.chunks[::-1]
         for index, row_count in enumerate(row_counts):
             segment = create_child(self.segment, index, len(row_counts), row_count)
-            part = Part(segment, [], self.signature)
-            while row_count:
-                chunk = chunks.pop()
-                if (chunk_rows := count_rows(chunk)) > row_count:
-                    chunks.append(chunk.slice_rows(row_count, chunk_rows))
-                    chunk, chunk_rows = chunk.slice_rows(0, row_count), row_count
-                part.chunks.append(chunk)
-                row_count -= chunk_rows
-            parts.append(part)
+            parts.append(Part(segment, take_rows(chunks, row_count), self.signature))
         _assign_row_indexes(self.segment, parts)
         return parts
 
 
 Batch = list[Part]
+
+
+def take_rows(reversed_chunks: list[Any], row_count: int) -> list[Any]:
+    """Remove the first `row_count` rows, which are at the end of the list, and return them."""
+    chunks = []
+    while row_count:
+        chunk = reversed_chunks.pop()
+        if (chunk_rows := count_rows(chunk)) > row_count:
+            reversed_chunks.append(chunk.slice_rows(row_count, chunk_rows))
+            chunk, chunk_rows = chunk.slice_rows(0, row_count), row_count
+        chunks.append(chunk)
+        row_count -= chunk_rows
+    return chunks
 
 
 def create_child(parent: Segment, index: int, child_count: int, row_count: int) -> Segment:
