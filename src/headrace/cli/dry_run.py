@@ -3,6 +3,7 @@
 from headrace.cli.terminal import print_text
 from headrace.client.output import print_notice
 from headrace.errors import TableError
+from headrace.protocol.fingerprint_parts import reveal_keys
 from headrace.protocol.messages.job import JobSpec
 
 _UNKNOWN_EFFECTS = {
@@ -22,7 +23,7 @@ def print_dry_run(spec: JobSpec) -> None:
         f"{result.skipped_count:,} skipped, {result.duplicate_count:,} duplicates"
     )
     if result.refusal:
-        raise TableError(f"the job would be refused: {result.refusal}")
+        raise TableError(f"the job would be refused: {reveal_keys(result.refusal)}")
     if spec.limit is not None and spec.limit < result.new_count + result.changed_count:
         print_notice(f"the job would process only {spec.limit:,} inputs, which is its limit")
     if result.withdrawn_count:

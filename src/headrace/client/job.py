@@ -13,6 +13,7 @@ from headrace.errors import (
     JobFailedError,
     StorageError,
 )
+from headrace.protocol.fingerprint_parts import reveal_keys
 from headrace.protocol.messages.requests import (
     CancelJob,
     GetHistory,
@@ -149,5 +150,5 @@ class Job:
 
 def _describe_failure(status: JobStatus) -> str:
     outcome = "was cancelled" if status.state == "cancelled" else "failed"
-    cause = f": {status.message}" if status.message else ""
+    cause = f": {reveal_keys(status.message)}" if status.message else ""
     return escape_control_characters(f"job {status.job_id} {outcome}{cause}")

@@ -148,11 +148,12 @@ class CompareOutputs(Struct):
 class ApplyVerdict(Struct):
     """Apply the job's `on_change` to the differences that its replay or its files have shown.
 
-    Without `differences`, the job's changed pipeline becomes the table's.
+    Without `differences`, the job's pipeline and `observations` become the table's.
     """
 
     job_id: str
     differences: tuple[str, ...]
+    observations: list[Observation] = []
 
 
 class FinishRun(Struct):

@@ -41,6 +41,8 @@ class RunSnapshot(Struct, kw_only=True):
     needs_replay: bool = False
     # With `on_change="replay"`: the job's pipeline differs from the table's.
     has_unaccepted_pipeline: bool = False
+    # The table's fingerprint is that of an earlier release. A replay lets it adopt the job's.
+    has_outdated_fingerprint: bool = False
     # True if `SampleSelected` follows only for the checks of workers, as after a restart.
     needs_sample: bool = False
     # What this job committed before the coordinator restarted.

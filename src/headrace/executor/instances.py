@@ -1,12 +1,12 @@
 """Constructing a stage. A process does that once, because a constructor may not be repeatable."""
 
-import pickle
 import sys
 from collections.abc import Callable
 from contextlib import nullcontext
 from typing import Any, NamedTuple
 
 from headrace.batch.class_state import ClassState
+from headrace.executor.python_version import load_factory
 from headrace.executor.state_checks.seeding import DrawDetector, apply_torch_state
 from headrace.protocol.messages.job import StageSpec
 
@@ -22,7 +22,7 @@ def construct_instance(stage: StageSpec) -> StageInstance:
     class_state = ClassState()
     with class_state.record_classes():
         detector = DrawDetector(stage.seeded_modules)
-        factory = pickle.loads(stage.factory)
+        factory = load_factory(stage)
         is_seeded = stage.torch_state and "torch" in sys.modules
         seeding = apply_torch_state(stage.torch_state) if is_seeded else nullcontext()
         with seeding, detector.check_constructor():

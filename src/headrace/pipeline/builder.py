@@ -32,6 +32,7 @@ from headrace.pipeline.stage import (
 from headrace.protocol.messages.job import JobSpec, OnChange, StageSpec
 from headrace.protocol.messages.source import FileSource, ResultSource, SourceSpec
 from headrace.protocol.messages.status import JobStatus
+from headrace.protocol.release import PYTHON_VERSION
 from headrace.sources.listing import matches_pattern
 from headrace.sources.specs import check_selected_column, pin_source, require_uri_column
 from headrace.storage.mounts import identify_root_file_system
@@ -474,6 +475,7 @@ class Pipeline:
                 name=name,
                 kind=stage.kind,
                 factory=pickle_stage(name, stage.factory) if stage.factory else b"",
+                python_version=PYTHON_VERSION,
                 resources=dict(stage.resources),
                 batch_size=stage.batch_size,
                 ragged_columns=stage.ragged_columns,

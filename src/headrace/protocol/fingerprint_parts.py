@@ -13,7 +13,11 @@ ORDER_PREFIX = "order of "
 # The earlier releases list different ones of these for the same code.
 _OPTIONAL_PREFIXES = ("value ", "names in ", "structure of ", ORDER_PREFIX)
 _KEY_PATTERN = re.compile(r"\['(\w+)'\]")
+_KEY_DIGEST_PATTERN = re.compile(r"key_[0-9a-f]{12}")
 _VARIABLE_PATTERN = re.compile(r"(?:value|argument) (.+)")
+
+# The keys that this process has hidden, by their digests. Only a client has any.
+_hidden_keys: dict[str, str] = {}
 
 
 def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
@@ -60,13 +64,23 @@ def is_volatile(part: str, volatile_names: Iterable[str]) -> bool:
 
 def hide_keys(part: str, named_keys: Container[str]) -> str:
     """Return `part` with a digest for each key but `named_keys`. A table stores the result."""
-    return _KEY_PATTERN.sub(
-        lambda match: match[0] if match[1] in named_keys else f"['{_hash_word(match[1])}']", part
-    )
+
+    def hide_key(match: re.Match[str]) -> str:
+        if (key := match[1]) in named_keys or (digest := _hash_word(key)) == key:
+            return match[0]
+        _hidden_keys[digest] = key
+        return f"['{digest}']"
+
+    return _KEY_PATTERN.sub(hide_key, part)
+
+
+def reveal_keys(message: str) -> str:
+    """Return `message` with the keys that this process has hidden. Never store or send it."""
+    return _KEY_DIGEST_PATTERN.sub(lambda match: _hidden_keys.get(match[0], match[0]), message)
 
 
 def _hash_word(word: str) -> str:
-    is_hashed = re.fullmatch(r"key_[0-9a-f]{12}", word)
+    is_hashed = _KEY_DIGEST_PATTERN.fullmatch(word)
     return word if is_hashed else f"key_{hashlib.sha256(word.encode()).hexdigest()[:12]}"
 
 

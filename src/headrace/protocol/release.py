@@ -2,7 +2,10 @@
 
 import functools
 import hashlib
+import sys
 from pathlib import Path
+
+PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 
 _PACKAGE_PATH = Path(__file__).parents[1]
 

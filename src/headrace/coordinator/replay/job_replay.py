@@ -5,6 +5,7 @@ import math
 from headrace.coordinator.commands import ApplyVerdict
 from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.samples import Sample
 from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
 from headrace.coordinator.scheduling.jobs import Job
@@ -30,6 +31,10 @@ _UNPROVEN_CHANGE = (
     'committed inputs whose sources exist. Otherwise pass on_change="reprocess" (--on-change '
     'reprocess) to replace the output, or "keep" if the change is certain not to affect it'
 )
+_NOT_ADOPTED = (
+    "the table keeps the fingerprint of an earlier release and records no files, because a replay "
+    "has not reproduced its rows: {}. A job with new inputs may be refused"
+)
 _LOST_SAMPLE = (
     "the committed inputs that the job compares with the table have lost their worker or executor "
     f"{_MAX_LOSS_COUNT} times, and nothing was committed. Run the job again, or pass "
@@ -47,7 +52,9 @@ def needs_replay(
     has_outputs = snapshot.outputs or has_stored_inputs or (has_rows and not snapshot.changed_count)
     if spec.on_change == "keep" or snapshot.committed_count or not has_outputs:
         return False
-    return spec.on_change == "reprocess" or bool(JobProgress(spec, snapshot, 0.0).initial_positions)
+    if spec.on_change == "reprocess" or snapshot.has_outdated_fingerprint:
+        return True
+    return bool(JobProgress(spec, snapshot, 0.0).initial_positions)
 
 
 class JobReplay:
@@ -56,7 +63,7 @@ class JobReplay:
     Attributes:
         has_invalidated_table: The rows differ, and `on_change="reprocess"` has made all outcomes
             stale. The run must be opened again. Without that option, `ApplyVerdict` fails the job.
-        notice: Set if it has ended without a comparison.
+        notice: Set if it has ended without a comparison, or with a difference that refuses nothing.
         fault: Set if a stage's failures prevent a verdict. The job must fail with this message.
     """
 
@@ -77,6 +84,8 @@ class JobReplay:
         # When the whole sample then runs, for the last time.
         self._last_run_s = math.inf
         self._is_strict = snapshot.has_unaccepted_pipeline
+        # A job without inputs has no output with which the table would adopt its fingerprint.
+        self._is_adopting = snapshot.has_outdated_fingerprint and not input_count
         # The differences of the `ApplyVerdict` that was issued, if one was.
         self._differences: tuple[str, ...] | None = None
 
@@ -105,7 +114,13 @@ class JobReplay:
 
     def reject_pipeline(self, verdict: Verdict) -> None:
         """Apply the job's `on_change` to the differences of `verdict`."""
-        if failure := verdict.failure:
+        is_required = self._is_strict or (
+            self._job.spec and self._job.spec.on_change == "reprocess"
+        )
+        if self._is_adopting and not is_required:  # The job commits no row, so it need not fail.
+            cause = verdict.failure.format_error() if verdict.failure else verdict.differences[0]
+            self._finish_with_notice(redact_and_truncate(_NOT_ADOPTED.format(cause)))
+        elif failure := verdict.failure:
             self.fault = (
                 "the committed inputs that the job compares with the table have failed for "
                 f"{MIN_OUTAGE_TIMEOUT_S:g} s, and nothing was committed: stage {failure.stage!r} "
@@ -116,7 +131,10 @@ class JobReplay:
 
     def finish_verdict(self) -> None:
         if not self._differences:
-            self._job.history.record_event("replay", "accepted the changed pipeline by replay")
+            text = (
+                "accepted the changed pipeline" if self._is_strict else "upgraded the fingerprint"
+            )
+            self._job.history.record_event("replay", f"{text} by replay")
             self.is_running = False
             return
         text = f"processing all inputs again, because {self._differences[0]}"
@@ -125,7 +143,8 @@ class JobReplay:
 
     def _apply_verdict(self, differences: tuple[str, ...]) -> None:
         self._differences = differences
-        self._context.outbox.add_command(ApplyVerdict(self._job.job_id, differences))
+        observations = self._context.agreement.list_observations()
+        self._context.outbox.add_command(ApplyVerdict(self._job.job_id, differences, observations))
 
     def _start_trial(self, sample: Sample) -> None:
         context, job = self._context, self._job
@@ -147,7 +166,7 @@ class JobReplay:
             self._trials.add_trial(trial)
 
     def _handle_verdict(self, verdict: Verdict) -> None:
-        if verdict.kind == "equal" and self._is_strict:
+        if verdict.kind == "equal" and (self._is_strict or self._is_adopting):
             self._apply_verdict(())
         elif verdict.kind == "equal":
             self.is_running = False
@@ -168,5 +187,8 @@ class JobReplay:
             reason = f"{cause} for a committed input" if cause else "no committed input can run"
             self.fault = _UNPROVEN_CHANGE.format(reason)
             return
-        self.is_running, self.notice = False, _NO_SAMPLE
+        self._finish_with_notice(_NO_SAMPLE)
+
+    def _finish_with_notice(self, notice: str) -> None:
+        self.is_running, self.notice = False, notice
         self._job.history.record_event("replay", self.notice)

@@ -132,7 +132,7 @@ class RunDriver:
             self._handle_event(events.OutputsCompared(time.monotonic(), *arguments))
 
     async def apply_verdict(self, command: ApplyVerdict) -> None:
-        apply = partial(self._get_storage().apply_verdict, command.differences)
+        apply = partial(self._get_storage().apply_verdict, command)
         await self._run_operation(self._table_thread, apply)
         if not self._stop.is_set():
             self._handle_event(events.VerdictApplied(time.monotonic(), self._job_id))

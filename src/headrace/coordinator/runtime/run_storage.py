@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.commands import Commit
+from headrace.coordinator.commands import ApplyVerdict, Commit
 from headrace.coordinator.commit.input_spool import InputSpool
 from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
@@ -129,6 +129,7 @@ class RunStorage:
             duplicates=duplicates,
             is_audited=is_audited,
             has_unaccepted_pipeline=committer.has_unaccepted_pipeline,
+            has_outdated_fingerprint=committer.has_outdated_fingerprint,
             changed_count=committer.job_changed_count + len(progress.stale - duplicates),
             replacement_groups=groups,
             committed_count=committer.job_totals.committed_count,
@@ -159,13 +160,13 @@ class RunStorage:
         progress = self.commit_progress()
         return self.replay_inputs.select_sample(progress.outputs - progress.stale)
 
-    def apply_verdict(self, differences: tuple[str, ...]) -> None:
-        if not differences:
-            self.committer.accept_pipeline()
+    def apply_verdict(self, verdict: ApplyVerdict) -> None:
+        if not verdict.differences:
+            self.committer.accept_pipeline(verdict.observations)
         elif self._spec.on_change == "reprocess":
             self.committer.invalidate_outcomes()
         else:
-            raise build_replay_refusal(list(differences))
+            raise build_replay_refusal(list(verdict.differences))
 
     def read_inputs(self, positions: BitMap, *, is_repetition: bool = False) -> list[InputRecord]:
         """Return the inputs of a lease, and keep their versions while their blocks are decoded."""

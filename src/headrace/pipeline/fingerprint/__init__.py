@@ -9,12 +9,12 @@ from collections.abc import Collection, Iterable, Iterator
 from msgspec.structs import replace
 
 from headrace.pipeline.analysis.hashing import DIGEST_CHARACTERS
-from headrace.pipeline.analysis.object_state import get_engine_options
 from headrace.pipeline.analysis.stage_effects import StageEffects
 from headrace.pipeline.fingerprint.base_walker import BaseWalker
+from headrace.pipeline.fingerprint.legacy_walker import LegacyWalker
 from headrace.pipeline.fingerprint.state_walker import PartKey, compute_state
 from headrace.pipeline.stage import Stage
-from headrace.protocol.fingerprint_parts import STATE_PREFIX, VOLATILE_PREFIX
+from headrace.protocol.fingerprint_parts import STATE_PREFIX, VOLATILE_PREFIX, hide_keys
 from headrace.protocol.messages.job import StageSpec
 
 # A stage with more paths holds a table of them, and the shortest are its directories.
@@ -24,23 +24,26 @@ _stage_effects = StageEffects[PartKey, str](str)
 
 def add_fingerprint(spec: StageSpec, stage: Stage, volatile_names: Collection[str]) -> StageSpec:
     """Return `spec` with the `fingerprint` and the `named_paths` of `stage`."""
-    walker, factory = BaseWalker(stage.root_directories), stage.factory
-    walker.add_value("kind", stage.method_name)
-    if factory is not None:
-        options = get_engine_options(factory.fn)
-        walker.add_value("code", factory.fn if options is None else type(factory.fn))
-        for name, option in (options or {}).items():
-            walker.add_value(f"option {name}", option)
-        for name in ("args", "kwargs", "constructor_args", "constructor_kwargs"):
-            if arguments := getattr(factory, name):
-                walker.add_value(f"fn_{name}", arguments)
+    walker = BaseWalker(stage.root_directories)
+    walker.add_stage(stage.method_name, stage.factory)
     parts, state = walker.compute_digests(), compute_state(stage, volatile_names)
+    legacy_digests = _compute_legacy_digests(stage, parts) if state.digests else {}
     if digests := _stage_effects.restore_originals(state.digests):
         parts |= {f"{STATE_PREFIX}{key.part}": digest for key, digest in digests.items()}
-        parts |= {f"{VOLATILE_PREFIX}{name}": "" for name in volatile_names}
+        parts |= {f"{VOLATILE_PREFIX}{hide_keys(name, ())}": "" for name in volatile_names}
     paths = sorted(walker.paths.union(filter(os.path.isabs, state.texts)))
     named_paths = tuple(heapq.nsmallest(_MAX_PATH_COUNT, paths, key=len))
-    return replace(spec, fingerprint=parts, named_paths=named_paths)
+    return replace(spec, fingerprint=parts, legacy_digests=legacy_digests, named_paths=named_paths)
+
+
+def _compute_legacy_digests(stage: Stage, parts: dict[str, str]) -> dict[str, str]:
+    walker = LegacyWalker(stage.root_directories)
+    try:
+        walker.add_stage(stage.method_name, stage.factory)
+        digests = walker.compute_digests()
+    except Exception:  # Release 52cf5c4 could not submit such a stage, so it has no table.
+        return {}
+    return {part: digest for part, digest in digests.items() if parts.get(part, digest) != digest}
 
 
 def compute_digest(value: object) -> str:

@@ -16,6 +16,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any, Self, cast
 
 from headrace.pipeline.analysis.bytecode import (
+    Read,
     describe_bytecode,
     get_closure,
     list_imports,
@@ -35,6 +36,7 @@ from headrace.pipeline.analysis.modifications import (
 from headrace.pipeline.analysis.object_state import (
     describe_class,
     describe_object,
+    get_engine_options,
     get_library_name,
     is_bound_to_name,
 )
@@ -46,6 +48,7 @@ from headrace.pipeline.analysis.source_file import (
     read_imported_files,
     read_source_file,
 )
+from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.process_values import is_process_value, mask_process_values
 
 
@@ -112,6 +115,18 @@ class BaseWalker(ProgramHasher):
         # The digests of arguments without times and process ids, by part.
         self._masked_digests: dict[str, str] = {}
 
+    def add_stage(self, kind: str, factory: StageFactory | None) -> None:
+        self.add_value("kind", kind)
+        if factory is None:
+            return
+        options = get_engine_options(factory.fn)
+        self.add_value("code", factory.fn if options is None else type(factory.fn))
+        for name, option in (options or {}).items():
+            self.add_value(f"option {name}", option)
+        for name in ("args", "kwargs", "constructor_args", "constructor_kwargs"):
+            if arguments := getattr(factory, name):
+                self.add_value(f"fn_{name}", arguments)
+
     def add_value(self, part: str, value: object) -> None:
         self._values.append((part, value))
         if not self._is_item:
@@ -172,17 +187,18 @@ class BaseWalker(ProgramHasher):
             [],  # Unused, but part of the stored digests.
             compute_source_digests(list_imports(code, namespace.get("__package__") or "")),
         ]
-        for path, value, _ in list_reads(function):
-            if path[0][1] in path[0][0]:
-                description += self._describe_read(path, value)
-            elif path[0][1] in ("globals", "eval"):
+        for read in list_reads(function):
+            scope, name = read.path[0]
+            if name in scope:
+                description += self._describe_read(read)
+            elif name in ("globals", "eval"):
                 description.append(compute_source_digests([namespace.get("__name__", "")]))
         return description
 
-    def _describe_read(self, path: list[tuple[dict[str, Any], str]], value: object) -> list[Any]:
+    def _describe_read(self, read: Read) -> list[Any]:
         """Return the code that a read gives, for the current part. Data gets a part of its own."""
-        scope, name = path[-1]
-        for namespace, _ in path[1:]:
+        (scope, name), value = read.path[-1], read.value
+        for namespace, _ in read.path[1:]:
             self._add_root_directory(namespace)
         is_code = isinstance(value, type | ModuleType) or inspect.isroutine(value)
         source = read_source_file(scope.get("__file__") or "") if is_code else None

@@ -23,6 +23,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     kind: StageKind
     # A pickled callable without parameters. Each executor calls it once to get the stage function.
     factory: bytes = b""
+    # The client's minor version, such as "3.11". Empty in the saved job of an earlier release.
+    python_version: str = ""
     # What one executor holds: whole units, or a fraction below 1 of one unit.
     resources: dict[str, int | float] = {}
     batch_size: int | None = None
@@ -31,6 +33,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     timeout_s: float = DEFAULT_TIMEOUT_S
     # A digest of each part that decides the stage's output, by the name that users see for it.
     fingerprint: dict[str, str] = {}
+    # The digests that release 52cf5c4 computed for those parts, where they differ.
+    legacy_digests: dict[str, str] = {}
     # The stage gets all rows of an input in order, in one executor, and one input at a time.
     is_ordered: bool = False
     # The function of this flat_map takes an iterator of all rows of an input, instead of one row.

@@ -177,6 +177,12 @@ class TableCommitter:
         return bool(list_differences(summary.pipelines[summary.revision], self._pipeline))
 
     @property
+    def has_outdated_fingerprint(self) -> bool:
+        """Whether an earlier release stored the fingerprint, without state digests and files."""
+        stored = self._summary.pipelines[self._summary.revision]
+        return self._pipeline.has_state_digests and not stored.has_state_digests
+
+    @property
     def recorded_files(self) -> list[Observation]:
         """What the stages have read for the outputs of the current revision."""
         summary = self._summary
@@ -312,9 +318,9 @@ class TableCommitter:
             )
         )
 
-    def accept_pipeline(self) -> None:
-        """Commit the job's pipeline as that of the current revision."""
-        self._adopt_pipeline([])
+    def accept_pipeline(self, observations: list[Observation]) -> None:
+        """Commit the job's pipeline, and what its stages have read, for the current revision."""
+        self._adopt_pipeline(observations)
         self._table.commit_draft("SET PIPELINE", lambda: Draft(Change(job_id=self._job_id)))
 
     def invalidate_outcomes(self) -> None:
@@ -441,7 +447,7 @@ class TableCommitter:
     def _stage_invalidation(self) -> None:
         pipelines = self._summary.pipelines
         self._table.chain.update_summary(
-            pipelines=[*pipelines, self._pipeline],
+            pipelines=[*pipelines, self._pipeline.remove_legacy_digests()],
             revision=len(pipelines),
             is_progress_outdated=True,
             # A changed file may show only after commits, whose inputs the job then runs again.

@@ -9,7 +9,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.errors import TableError
-from headrace.protocol.fingerprint_parts import ORDER_PREFIX, get_variable_name, list_changed_parts
+from headrace.protocol.fingerprint_parts import (
+    ORDER_PREFIX,
+    STATE_PREFIX,
+    get_variable_name,
+    list_changed_parts,
+)
 from headrace.protocol.messages.job import JobSpec, OnChange
 from headrace.protocol.messages.observation import Observation, ObservationKey
 
@@ -33,12 +38,23 @@ class PipelineFingerprint(Struct, frozen=True):
     kept_revisions: list[int] = []
     # The files and libraries that the stages have read. Format version 3 stored none.
     files: list[Observation] = []
+    # Each stage's `StageSpec.legacy_digests`. Only the fingerprint of a job has them.
+    legacy_digests: list[dict[str, str]] = []
 
     @classmethod
     def from_job(cls, spec: JobSpec) -> Self:
         names = [stage.name for stage in spec.stages]
         digests = [stage.fingerprint for stage in spec.stages]
-        return cls(names, spec.version, digests)
+        legacy_digests = [stage.legacy_digests for stage in spec.stages]
+        return cls(names, spec.version, digests, legacy_digests=legacy_digests)
+
+    @property
+    def has_state_digests(self) -> bool:
+        """False for the fingerprint of an earlier release, or of only built-in stages."""
+        return any(part.startswith(STATE_PREFIX) for parts in self.digests or () for part in parts)
+
+    def remove_legacy_digests(self) -> Self:
+        return replace(self, legacy_digests=[])
 
 
 def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list[str]:
@@ -50,7 +66,10 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
         differences.append(f"the stages were {old.stages} and are {new.stages}")
     # The digests of a job that was submitted under format version 1 are empty.
     elif old.digests and new.digests and any(old.digests) and any(new.digests):
-        for name, old_parts, new_parts in zip(new.stages, old.digests, new.digests, strict=True):
+        for index, name in enumerate(new.stages):
+            old_parts, new_parts = old.digests[index], dict(new.digests[index])
+            for part, digest in new.legacy_digests[index].items() if new.legacy_digests else ():
+                new_parts[part] += f" {digest}"
             differences += [
                 f"stage {name!r} differs in {part}"
                 for part in list_changed_parts(old_parts, new_parts)
@@ -135,7 +154,7 @@ def select_revision(
         TableError: `pipeline` differs from the current one, and `on_change` does not allow that.
     """
     if not pipelines:
-        return [pipeline], 0
+        return [pipeline.remove_legacy_digests()], 0
     equal_revisions = [
         index
         for index, item in enumerate(pipelines)
@@ -161,12 +180,13 @@ def select_revision(
         raise build_refusal(differences)
     if equal_revisions:
         return pipelines, equal_revisions[-1]
-    return [*pipelines, pipeline], len(pipelines)
+    return [*pipelines, pipeline.remove_legacy_digests()], len(pipelines)
 
 
 def update_fingerprint(old: PipelineFingerprint, new: PipelineFingerprint) -> PipelineFingerprint:
     """Return `new` with the `kept_revisions` and the `files` of `old`."""
-    return replace(new, kept_revisions=old.kept_revisions, files=_move_files(old, new.stages))
+    files = _move_files(old, new.stages)
+    return replace(new.remove_legacy_digests(), kept_revisions=old.kept_revisions, files=files)
 
 
 def record_files(
