@@ -53,7 +53,13 @@ def resume_jobs(tmp_path):
 @pytest.mark.parametrize("release", RELEASES)
 def test_unfinished_job_of_an_earlier_release_resumes(tmp_path, table, release):
     if release in RELEASES[2:] and sys.version_info[:2] != (3, 11):
-        pytest.skip("these releases saved the stage's bytecode, which is that of Python 3.11")
+        # These releases saved the stage's bytecode, which is that of Python 3.11.
+        with resume_jobs(tmp_path) as jobs:
+            for job in jobs:
+                with pytest.raises(hr.JobFailedError, match=r"minor .* submit the job again"):
+                    job.wait(TIMEOUT_S)
+                assert job.get_status().error_count == 0
+        return
     with resume_jobs(tmp_path) as jobs:
         status, *queued_statuses = [job.wait(TIMEOUT_S) for job in jobs]
 
