@@ -50,7 +50,7 @@ Fourteen scripts wrote a table with each of the four releases, and were then res
 Release 477185e could not send one script, and three tables of 52cf5c4 refused theirs: an iterated dict, a lock and a `ConfigParser`.
 
 All 41 test programs match the digests of a55ee90 and 187154c. Nine differ from those of 52cf5c4, as they have since a55ee90, and so does a library's object.
-A third walk with the internals of such objects matched 5 of 16 programs that hold one, and no torch model or lock. It was not kept: the upgrade step would remain, and every job would pay for it.
+A third walk with the internals of such objects matched 5 of 16 programs that hold one, and no torch model or lock. A [more exact one](upgrade-of-fingerprints.md) matches them all.
 
 ## Wrong guesses
 
@@ -61,6 +61,6 @@ A third walk with the internals of such objects matched 5 of 16 programs that ho
 
 ## Limits
 
-A job compares only the earlier digests until one has committed an output: a job without work is not replayed, so it cannot vouch for the new ones.
+A job compares only the earlier digests until one has passed its replay on that table.
 Both walks have to stay, so the change removed no net code. A library's object can differ after an upgrade of that library or of Python, as `ConfigParser`, `ZoneInfo` and
 pydantic's fields do between 3.11 and 3.15. A setting that is today's date in each run passes as a start time.

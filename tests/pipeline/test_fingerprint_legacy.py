@@ -31,6 +31,22 @@ class Model:
 stage = Model()
 stage.rules = {'b': VALUE, 'a': 1}
 """,
+    "seeded_generator": """
+import random
+GENERATOR = random.Random()
+GENERATOR.seed(VALUE)
+def stage(row): return {'x': GENERATOR.getstate()[1][1] + OFFSET}
+""",
+    "modified_attribute": """
+class Model:
+    def __init__(self):
+        self.scale = VALUE
+        self.last_row = None
+    def __call__(self, row):
+        self.last_row = row
+        return {'x': self.scale + OFFSET}
+stage = Model()
+""",
     "default_cache": """
 START_S = time.time()
 SCALE = VALUE
@@ -76,7 +92,16 @@ def test_unchanged_stage_matches(tmp_path):
     # The internals of a `ConfigParser` depend on the version of Python.
     expected_names = set() if sys.version_info[:2] == (3, 11) else {"library_object"}
 
-    assert list_refused_programs(compute_digests(tmp_path)) == expected_names
+    refused_names = list_refused_programs(compute_digests(tmp_path))
+
+    assert refused_names - {"modified_attribute"} == expected_names
+
+
+@pytest.mark.xfail(
+    reason="its rules for caches are not reproduced", raises=AssertionError, strict=True
+)
+def test_unchanged_object_that_modifies_an_attribute_matches(tmp_path):
+    assert "modified_attribute" not in list_refused_programs(compute_digests(tmp_path))
 
 
 @pytest.mark.parametrize("change", [{"value": 3}, {"offset": 1}])

@@ -12,6 +12,7 @@ import itertools
 import marshal
 import math
 import os
+import random
 import sys
 from collections.abc import Iterable
 from types import FunctionType
@@ -26,6 +27,7 @@ from headrace.pipeline.analysis.local_modules import (
     is_library_class,
     is_library_module,
 )
+from headrace.pipeline.analysis.object_state import describe_reduction
 from headrace.pipeline.analysis.source_file import (
     Function,
     describe_syntax,
@@ -93,6 +95,11 @@ class LegacyWalker(BaseWalker):
                     self._container_names.setdefault(id(child), item)
         return children
 
+    def _describe_value(self, value: Any) -> list[Any]:
+        if type(value) is random.Random and value is not vars(random)["_inst"]:
+            return describe_reduction(value, include_internals=True)
+        return super()._describe_value(value)
+
     def _describe_function(self, function: FunctionType) -> list[Any]:
         description, defaults = super()._describe_function(function), function.__defaults__ or ()
         if node := find_definition(function.__code__):
@@ -117,6 +124,7 @@ def _describe_variable(scope: dict[str, Any], name: str, value: object) -> objec
     expressions = _list_assignments(scope, name)
     functions = [_get_name(item.func) if isinstance(item, ast.Call) else "" for item in expressions]
     is_volatile = bool(functions) and all(item in _VOLATILE_FUNCTIONS for item in functions)
+    is_volatile = is_volatile and not _is_seeded(scope, name)
     if not is_volatile and (not find_local_module(scope) or _is_picklable(value)):
         return value
     construction: list[Any] = []
@@ -126,6 +134,12 @@ def _describe_variable(scope: dict[str, Any], name: str, value: object) -> objec
         construction += [scope[n] for n in names if n in scope and _is_picklable(scope[n])]
     construction = construction or compute_source_digests([scope["__name__"]])
     return construction if is_volatile else [_remove_unpicklable(value), construction]
+
+
+def _is_seeded(scope: dict[str, Any], name: str) -> bool:
+    source = read_source_file(scope["__file__"])
+    nodes = [n for n in ast.walk(source.tree) if isinstance(n, ast.Attribute)] if source else []
+    return any(node.attr == "seed" and _get_name(node.value) == name for node in nodes)
 
 
 def _list_assignments(scope: dict[str, Any], name: str) -> list[ast.expr]:
