@@ -16,6 +16,7 @@ import pytest
 import headrace as hr
 from headrace.units import MIB
 from tests.end_to_end.test_stage_processes import read_columns
+from tests.support.service_value import ServiceValue
 
 pytestmark = pytest.mark.slow
 
@@ -378,3 +379,41 @@ def test_replay_gets_a_process_that_has_not_had_its_input(run_job, tmp_path):
         keys = run_job(build_rows(tmp_path, input_count).filter(Deduplicator))
 
     assert keys == list(range(80))
+
+
+def test_another_number_of_rows_is_refused_behind_a_deduplicating_filter(tmp_path):
+    """In a used process, the repetition would drop all rows, and their number would look random."""
+    (weights := ServiceValue(tmp_path / "weights")).write_text("2")
+
+    class Deduplicator:
+        def __init__(self):
+            self.keys = set()
+
+        def __call__(self, row):
+            return row["key"] not in self.keys and not self.keys.add(row["key"])
+
+    def run_job(input_count):
+        rows = hr.from_items([{"key": key} for key in range(input_count)]).filter(Deduplicator)
+        rows = rows.flat_map(lambda row: [row] * int(weights.read_text()))
+        rows.write_delta(tmp_path / "table").run(memory="768MiB", cpus=1)
+
+    run_job(5)
+    weights.write_text("3")
+
+    with pytest.raises(hr.JobFailedError, match="has 3 rows, not 2"):
+        run_job(10)
+
+
+def test_row_that_fails_once_in_every_process_gives_only_its_input_an_entry(tmp_path):
+    failed_keys = set()
+
+    def score_row(row):
+        if row["key"] == (0, 9) and not failed_keys:
+            failed_keys.add(row["key"])
+            raise ValueError("only the first time")
+        yield {"score": row["key"][1]}
+
+    rows = hr.from_items(range(4)).flat_map(lambda r: [{"key": (r["item"], i)} for i in range(20)])
+    status = rows.flat_map(score_row).write_delta(tmp_path / "table").run(memory="1GiB", cpus=1)
+
+    assert (status.committed_count, status.row_count, status.error_count) == (3, 60, 1)

@@ -20,6 +20,7 @@ from headrace.protocol.messages.observation import Observation, ObservationKey
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
 _VERSION_PREFIX = "version was "
+_ROW_COUNT_PATTERN = re.compile(r" has \d+ rows, not \d+$")
 _COLUMN_PATTERN = re.compile(r"column '([^'.]+)")
 _ORDER_REMEDY = (
     " If the order of a dict varies between runs, as after group_by, build it with "
@@ -92,6 +93,8 @@ def build_replay_refusal(differences: list[str]) -> TableError:
     """Return the error for a job whose replay has found `differences`."""
     matches = filter(None, map(_COLUMN_PATTERN.match, differences))
     columns = list(dict.fromkeys(match[1] for match in matches))[:_MAX_REPORTED_DIFFERENCE_COUNT]
+    if any(map(_ROW_COUNT_PATTERN.search, differences)):  # No column's name excuses that.
+        columns = []
     column_remedy = (
         " If such a column may differ between runs, as a date or the bytes of a threaded encoder "
         f"do, pass write_delta(volatile_columns={columns})."
