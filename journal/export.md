@@ -1,0 +1,69 @@
+# Exports to other formats
+
+## Problem
+
+Embeddings are searched in Lance and trained on as WebDataset shards, but Headrace wrote only Delta. Each workaround failed:
+
+| Workaround | Result |
+|---|---|
+| The Lance example | Copied the whole table and dropped the vector index each time (200,000 rows: copy 0.7 s, index 30 s) |
+| Iceberg's `add_files` over the table's files | Equal rows, but scans failed after the next `compact` and `vacuum` |
+| `pyarrow.dataset` on the table | 0 rows, because the files are under `_data` |
+| A stage that writes shards | 4 of 4 tar files were truncated while the job succeeded |
+
+## Options
+
+1. **A sink per format.** It would repeat fencing, replacement, compaction and verification, which are most of `table/`. Not built.
+2. **A job over `read_results`.** It decodes and pickles every row, and knows no deletions. Not built.
+3. **Mirror the live files of one Delta version.** A version holds whole inputs, so a copy of it inherits exactly-once and atomic outputs. Chosen.
+   Iceberg copies its files too, so that `vacuum` need keep none for it.
+
+### Where the state is
+
+| Option | Finding |
+|---|---|
+| In each format's own commit | Parquet and tar have none. A user's `cleanup_old_versions` after building an index deletes Lance's. Two Lance `Append` commits from one version both succeed, even with `max_retries=0` |
+| A lock, or an epoch that fences the older export | A lock needs a clock. A fenced export must fail or fence back |
+| A numbered record in the target, written with put-if-absent | Chosen |
+
+Anyone who loads the last record first makes the target show it. Only then may the next be proposed, so a target shows
+one of two known states, and anything else is a foreign write. That needs no history, and so lets index commits pass.
+
+A copy's name has the only generation that can add it. Once that record exists, every other file of that generation is garbage
+without a grace period, which erasure after a deletion needs. A receipt per copy lets the next export reuse a killed one's work. It is also how
+a cluster returns its results, so the job is an ordinary one that writes no rows.
+
+A delayed publisher must change nothing:
+
+| Format | Reason |
+|---|---|
+| Parquet, WebDataset | A staged file can be moved only once. In a bucket the move is a copy, so one that is in flight can still land late; its export, or the next, deletes it |
+| Iceberg | `vN.metadata.json` is put-if-absent. The hint is not, so its writer looks for a later record afterwards |
+| Lance | `Update` always touches a fragment, so it conflicts with its twin. `Overwrite` without retries is a compare-and-swap. The files can return to an earlier set, so the record is checked after the dataset is opened |
+
+## Wrong guesses
+
+- **Any schema change may copy everything.** One new key then dropped all Lance indexes. A single `Merge` commit cannot replace it: Lance refuses
+  one that removes a fragment or gives a column a new id. So the column is added as nulls first.
+- **Erasing versions erases a deleted input.** Its vector and id stayed in the IVF, B-tree and bitmap indexes. `optimize_indices` left them in the scalar ones, and
+  with unindexed rows it kept the removed fragment in the vector index, unless `retrain=True`. Uncommitted index directories, which Lance's cleanup keeps, had them too.
+- **A byte copy carries its checksums along.** It does, but Arrow and PyIceberg do not check them by default, so a flipped bit reached the consumer.
+- **`headrace.replacementCount` can signal a deletion.** It also counts replacements, after which running readers should continue. The log is gone after an hour, so a deletion now sets a `txn`.
+- **The job's marker shows that the workers share the target.** It only compares them with the coordinator. A client with another disk submitted jobs without end.
+
+## Speed
+
+`benchmarks/export.py`, 10 GB, 4 cores, as a share of a bare copy's speed. The machine's load average was between 15 and 75, so
+a difference of 0.2 between rows can be noise. The last column is from small experiments that isolate the change.
+
+| Step | Lance | Parquet | Iceberg | By itself |
+|---|---|---|---|---|
+| First version | 0.55 | 0.78 | | |
+| Arrow opens local files itself; 1 MiB of Lance buffer per column; the kernel copies bytes | 1.04 | | | 1.3 GB: reading 1.60 to 0.85 s, writing 0.74 to 0.47 s |
+| Checksums are verified | | 0.61 | 0.64 | 3 GB: 1.8 to 3.3–3.7 s |
+| The sync runs during that check | | 0.70 | 1.04 | 3 GB: 3.3–3.7 to 2.1–2.4 s |
+| A second thread decodes ahead (1520641) | 0.79 | | | One changed file: 0.58 s before, 0.70 s after. Removed |
+| Thrift's C decoder reads the page headers | 1.08 | 0.98 | 1.08 | In a profile, the headers had taken three times as long as the CRC |
+
+Tar headers are built with numpy for many members at once, because `tarfile` holds the GIL for each, and the local copies run in threads.
+Processes would import a script's `__main__` again, and a local cluster takes about 2 s to start, where an unchanged export takes 0.05 s.
