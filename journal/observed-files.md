@@ -52,10 +52,20 @@ was checked inline, and 2.2 to 2.4 s with the file in `volatile_files`. One supe
 A sidecar may change with its input, and weights may not. The record therefore keeps the intersection of the inputs that were running at each open of a file. A new digest passes only while that is not empty,
 and never for a replayed input. It holds checksums of ids and paths, so that it outlives no deletion.
 
+A model that the first call loads and keeps has one reader too. With one executor, new weights passed if the next job listed that input first, and the table mixed them with the old.
+
+| Option | Result |
+|---|---|
+| Replace each executor that has opened a changed sidecar | Up to 64 constructions per job. A job of only that input still commits the new weights, and records them |
+| A first call's file is shared unless the row holds its name | Refuses a sidecar that is named by a hash or a padded number |
+| Replace the executor that opens a stage's first files, at its first output for another input (chosen) | The new one opens a model again, which empties its readers. Sidecars cost one construction with one executor, in the first job only |
+
+A lookup file that every call opens has lost its readers by then, and costs nothing.
+
 **Not solved.** A call that picks its weights by a changing path, such as the newest checkpoint, opens a new file. Refusing every new shared file would refuse a model per language
-and an annotation file per video. Refusing a new file of a replayed input would refuse a cache that an earlier job has filled. Likewise, a lazily loaded model that only one input has ever opened passes
-if that very input is replaced and opens it first. Replay remains for both, and the manual says to load weights in the constructor.
+and an annotation file per video. Refusing a new file of a replayed input would refuse a cache that an earlier job has filled. Likewise, a lazily loaded model passes together with the input that loaded it
+if no second executor has loaded it: after the sidecars of other inputs, or in a first job whose inputs all ran at once. Replay remains for both, and the manual says to load weights in the constructor.
 
 **Not built.** Checking all recorded paths when a job starts would need the paths in the table, and would refuse the edited sidecar of an input that the job skips. A file that no call opens mixes no rows.
 
-**Tests.** `tests/end_to_end/test_observed_files.py`, `test_changed_files.py`, `tests/worker/test_observation.py`. The replay tests had used a file for their weights, and now use the target of a link.
+**Tests.** `tests/end_to_end/test_observed_files.py`, `test_changed_files.py`, `test_lazy_models.py`, `tests/worker/test_observation.py`. The replay tests had used a file for their weights, and now use the target of a link.

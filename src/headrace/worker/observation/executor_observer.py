@@ -4,7 +4,7 @@ import asyncio
 import os
 import re
 import zlib
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -16,8 +16,10 @@ from headrace.protocol.messages.observation import (
     FileDigest,
     FileRole,
     Observation,
+    ObservationKey,
     is_volatile,
 )
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import BACKOFF
 from headrace.units import GIB
 from headrace.worker.observation.exemptions import Exemptions
@@ -84,6 +86,8 @@ class ExecutorObserver:
         # By stage offset and normal path: what the constructors have read, and have written.
         self._loaded_files: dict[tuple[int, str], _LoadedFile] = {}
         self._written_files: dict[tuple[int, str], OpenedFile] = {}
+        # The first files of a stage's calls. Each is a sidecar, or a model that stays in memory.
+        self._first_files: dict[ObservationKey, Observation] = {}
         self._has_voted = False
         self._digest_wait_count = self._acceptance_wait_count = 0
         for offset in self._user_offsets:
@@ -160,6 +164,22 @@ class ExecutorObserver:
         await self._wait_for_acceptance(observations)
         return True
 
+    def check_output(self, segments: list[Segment]) -> bool:
+        """Return False if a new executor must compute `segments` instead.
+
+        A file that one input has opened may be in memory for the next. A new executor then opens
+        it again, so that it is recorded as shared, and cannot change with the first input.
+        """
+        if not (self._first_files and segments):
+            return True
+        checksums = _compute_checksums(segment.input_id for segment in segments)
+        for key, observation in list(self._first_files.items()):
+            if checksums.isdisjoint(observation.readers or ()):
+                del self._first_files[key]
+                if self._run.acquire_restart(observation):
+                    return False
+        return True
+
     def close(self) -> None:
         self._end_construction(has_failed=True)
         for file in self._loaded_files.values():
@@ -219,7 +239,10 @@ class ExecutorObserver:
 
     async def _check_call_file(self, file: OpenedFile, inputs: list[RunningInput]) -> None:
         observation = describe_file(self._first_index + file.stage_offset, file.name)
-        observation = replace(observation, readers=_compute_checksums(inputs))
+        readers = _compute_checksums(item.input_id for item in inputs)
+        observation = replace(observation, readers=readers)
+        if not self._run.has_files_of_other_inputs(observation):
+            self._first_files.setdefault(observation.key, observation)
         is_recordable = self._run.can_record(observation)
         is_new = is_recordable and self._run.get_known_value(observation.key) is None
         if is_new and any(os.fsencode(file.path) in item.row for item in inputs):
@@ -234,7 +257,7 @@ class ExecutorObserver:
             return
         if self._run.get_known_value(observation.key) not in (None, digest):
             # Only an input that gets a new outcome may have changed with its file.
-            readers = _compute_checksums([item for item in inputs if not item.is_control])
+            readers = _compute_checksums(item.input_id for item in inputs if not item.is_control)
             observation = replace(observation, readers=readers)
         await self._wait_for_acceptance([replace(observation, value=digest)])
 
@@ -272,5 +295,5 @@ class ExecutorObserver:
             self._acceptance_wait_count -= 1
 
 
-def _compute_checksums(inputs: list[RunningInput]) -> frozenset[int]:
-    return frozenset(zlib.crc32(item.input_id.encode(errors="replace")) for item in inputs)
+def _compute_checksums(input_ids: Iterable[str]) -> frozenset[int]:
+    return frozenset(zlib.crc32(input_id.encode(errors="replace")) for input_id in input_ids)

@@ -5,7 +5,7 @@ import hashlib
 import os
 import re
 import time
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from typing import Any
@@ -23,6 +23,8 @@ from headrace.worker.observation.file_reader import FileReader, Stamp
 from headrace.worker.observation.libraries import find_library
 
 _MAX_RECENT_FILE_COUNT = 4096
+# The second restart is for a new executor that begins with a retry of the same input.
+_MAX_RESTART_COUNT = 2
 # In the Hugging Face cache, the path of a file depends on the machine and on the commit.
 _SNAPSHOT_PATTERN = re.compile(r".*/(models--[^/]+/)snapshots/[^/]+/")
 
@@ -71,6 +73,10 @@ class RunObserver:
         self._known: dict[ObservationKey, Observation] = {}
         # The known files by stage index and limit.
         self._file_counts: Counter[tuple[int, int]] = Counter()
+        # By stage index: the readers of each known file that has any.
+        self._input_files = defaultdict[int, dict[ObservationKey, frozenset[int]]](dict)
+        # By file: how many executors were replaced to see whether another input opens it.
+        self._restart_counts: Counter[ObservationKey] = Counter()
         # The observations for which executors wait, by the identity of their lists.
         self._pending: dict[int, list[Observation]] = {}
         self._volatile_files: dict[ObservationKey, Observation] = {}
@@ -107,6 +113,23 @@ class RunObserver:
         if len(self._recent_readers) > _MAX_RECENT_FILE_COUNT:
             self._recent_readers.popitem(last=False)
         return replace(observation, readers=readers)
+
+    def has_files_of_other_inputs(self, observation: Observation) -> bool:
+        """Return whether the stage has a known file that only other inputs have read."""
+        files = self._input_files[observation.stage_index]
+        return any(readers.isdisjoint(observation.readers or ()) for readers in files.values())
+
+    def acquire_restart(self, observation: Observation) -> bool:
+        """Return whether to replace an executor that may be using this file for another input.
+
+        A restart counts against `_MAX_RESTART_COUNT` until a second input has opened its file.
+        """
+        files = self._input_files[observation.stage_index]
+        restart_count = sum(self._restart_counts[key] for key in files)
+        if observation.key not in files or restart_count >= _MAX_RESTART_COUNT:
+            return False
+        self._restart_counts[observation.key] += 1
+        return True
 
     async def wait_for_acceptance(self, observations: list[Observation]) -> None:
         """Return once rows may be computed from `observations`. Otherwise the run is stopped."""
@@ -161,6 +184,10 @@ class RunObserver:
             if previous := self._known.get(observation.key):
                 self._file_counts[previous.stage_index, get_file_limit(previous)] -= 1
             self._file_counts[observation.stage_index, get_file_limit(observation)] += 1
+            if observation.readers:
+                self._input_files[observation.stage_index][observation.key] = observation.readers
+            else:
+                self._input_files[observation.stage_index].pop(observation.key, None)
         self._known[observation.key] = observation
 
     def _list_unaccepted(self, observations: list[Observation]) -> list[Observation]:

@@ -8,6 +8,7 @@ from typing import Any
 from headrace.memory.gate import Notification, Syscall
 from headrace.memory.opens import PATH_SYSCALLS, OpenCall, is_network_connection, read_open_call
 from headrace.protocol.messages.executor import (
+    EmitBlock,
     EmitLog,
     ExecutorMessage,
     FileOpened,
@@ -75,12 +76,17 @@ class ObservationHost:
         elif self._barrier_count and type(message) is not EmitLog:
             self._held_messages.append(message)
         else:
-            self._deliver_message(message)
+            self._forward_message(message)
 
     def close(self) -> None:
         self._is_closed = True
         for task in self._tasks:
             task.cancel()
+
+    def _forward_message(self, message: ExecutorMessage) -> None:
+        if type(message) is EmitBlock and not self._observer.check_output(message.segments):
+            message = ReplaceExecutor()
+        self._deliver_message(message)
 
     def _check_file(self, file: OpenedFile, attempt_id: int) -> Coroutine[Any, Any, bool]:
         inputs = self._list_inputs(attempt_id) if self._observer.is_constructed else []
@@ -99,7 +105,7 @@ class ObservationHost:
     def _remove_barrier(self) -> None:
         self._barrier_count -= 1
         while self._held_messages and not self._barrier_count:
-            self._deliver_message(self._held_messages.popleft())
+            self._forward_message(self._held_messages.popleft())
 
     def _start_check(self, check: Coroutine[Any, Any, bool], proceed: Callable[[], None]) -> None:
         def finish_check(task: asyncio.Task[bool]) -> None:
