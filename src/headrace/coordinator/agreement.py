@@ -1,9 +1,10 @@
 """Makes the workers of a job agree on the files and libraries that each stage reads.
 
 No row is computed from an observation before it is accepted, and an accepted one holds for the
-rest of the job. See journal/observed-files.md.
+rest of the job. See journal/observed-files.md and journal/cluster-majority.md.
 """
 
+import math
 import os
 from collections import Counter
 from dataclasses import dataclass, field
@@ -11,6 +12,11 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from headrace.coordinator.commands import Outbox
+from headrace.coordinator.scheduling.electorate import (
+    Electorate,
+    OutsideVoters,
+    count_missing_votes,
+)
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.protocol.messages.control import ReportObservations, UpdateObservations
 from headrace.protocol.messages.job import JobSpec, WorkerSpec
@@ -42,6 +48,15 @@ class _Ballot:
     groups: list[_Group] = field(default_factory=list)
     awaited_ids: set[str] = field(default_factory=set)
     deadline_s: float | None = None
+    # The job has needed the votes of other jobs' workers, and keeps its own until the decision.
+    is_borrowing: bool = False
+
+    def count_voters(self) -> int:
+        """Return how many members of the job have voted or are awaited."""
+        return len(self.awaited_ids) + sum(len(group.worker_ids) for group in self.groups)
+
+    def find_largest_group(self) -> _Group | None:
+        return max(self.groups, key=lambda group: len(group.worker_ids), default=None)
 
     def add_vote(self, worker_id: str, observation: Observation) -> None:
         self.proposal = _narrow_readers(self.proposal, observation)
@@ -67,6 +82,8 @@ class Agreement:
             outcomes must then be invalidated, and the run opened again.
         has_volatile_change: A stage has opened a volatile file that is not as it was for the first
             rows of the table.
+        missing_voter_counts: For each stage index with a ballot that borrows workers: how many more
+            must join the job.
     """
 
     def __init__(
@@ -76,15 +93,28 @@ class Agreement:
         recorded: list[Observation],
         membership: Membership,
         outbox: Outbox,
+        *,
+        job_id: str = "",
+        electorate: Electorate | None = None,
     ) -> None:
         self.fault = self.change = ""
         self.has_volatile_change = False
+        self.missing_voter_counts: dict[int, int] = {}
         self._run_id = run_id
+        self._job_id = job_id
+        self._electorate = electorate or Electorate()
+        # By stage index, for the duration of one `advance`.
+        self._outside_voters: dict[int, OutsideVoters] = {}
         self._spec = spec
         self._membership = membership
         self._outbox = outbox
         self._recorded = {item.key: self._remove_volatile_files(item) for item in recorded}
-        self._accepted: dict[ObservationKey, Observation] = {}
+        # Under an earlier coordinator, this job has committed rows from these.
+        self._accepted = {
+            key: item
+            for key, item in self._recorded.items()
+            if job_id and item.job_id == job_id and item.kind != "volatile"
+        }
         self._volatile_files: dict[ObservationKey, Observation] = {}
         self._ballots: dict[ObservationKey, _Ballot] = {}
         # The workers that have the run, also those that drain.
@@ -101,6 +131,8 @@ class Agreement:
             voters = self._membership.workers_by_stage[ballot.proposal.stage_index]
             if ballot.deadline_s is not None and worker_id in voters:
                 ballot.awaited_ids.add(worker_id)
+                if ballot.is_borrowing:
+                    ballot.deadline_s = math.inf  # The next `advance` restarts the timeout.
                 queries.append(replace(ballot.proposal, files=()))
         recorded = [item for item in self._recorded.values() if item.kind == "file"]
         self._send_update(worker_id, recorded, list(self._accepted.values()), queries)
@@ -127,12 +159,16 @@ class Agreement:
 
     def advance(self, time_s: float) -> None:
         """Decide the ballots that can be decided, and send the results and the new queries."""
+        self.missing_voter_counts.clear()
+        self._outside_voters.clear()
         if self.fault or self.change or not (self._ballots or self._unsent_keys):
             return
         queries = self._open_ballots(time_s)
         for ballot in list(self._ballots.values()):
             if ballot.deadline_s is not None:
-                if time_s >= ballot.deadline_s:
+                if ballot.deadline_s == math.inf:
+                    ballot.deadline_s = time_s + VOTE_TIMEOUT_S
+                elif time_s >= ballot.deadline_s:
                     ballot.awaited_ids.clear()
                 self._decide_ballot(ballot)
         if self.fault or self.change:
@@ -155,7 +191,8 @@ class Agreement:
 
     def list_observations(self) -> list[Observation]:
         """Return what the table must record no later than the rows that have been reported."""
-        return [*self._accepted.values(), *self._volatile_files.values()]
+        accepted = (replace(item, job_id=self._job_id) for item in self._accepted.values())
+        return [*accepted, *self._volatile_files.values()]
 
     def _add_vote(self, worker_id: str, observation: Observation) -> None:
         if (accepted := self._accepted.get(observation.key)) is None:
@@ -194,7 +231,7 @@ class Agreement:
                 open_counts[quota] += 1
             voter_ids = (
                 ()
-                if proposal.is_in_row
+                if proposal.is_in_row and not self._contradicts_record(ballot)
                 else self._membership.workers_by_stage[proposal.stage_index]
             )
             ballot.awaited_ids = set(voter_ids).difference(*(g.worker_ids for g in ballot.groups))
@@ -203,14 +240,62 @@ class Agreement:
         return opened
 
     def _decide_ballot(self, ballot: _Ballot) -> None:
-        if winner := self._select_winner(ballot):
+        unasked_count = self._count_unasked_voters(ballot)
+        if winner := self._select_winner(ballot, unasked_count):
             self._accept(_narrow_readers(winner.observation, ballot.proposal))
+        elif ballot.groups and (unasked_count or (ballot.is_borrowing and ballot.awaited_ids)):
+            if self._is_contested(ballot):
+                self._request_voters(ballot, unasked_count)
         elif ballot.groups and not ballot.awaited_ids:
             self.fault = self.fault or self._describe_groups(ballot)
         elif not ballot.awaited_ids:
             del self._ballots[ballot.proposal.key]
 
-    def _select_winner(self, ballot: _Ballot) -> _Group | None:
+    def _count_unasked_voters(self, ballot: _Ballot) -> int:
+        """Return how many workers outside the job count, although they have no vote yet."""
+        proposal = ballot.proposal
+        if self._is_contested(ballot):
+            return self._get_outside_voters(proposal.stage_index).total_count
+        # Counting visits all workers, so it waits until the members alone would decide.
+        if proposal.key in self._recorded or proposal.is_in_row:
+            return 0
+        if not self._select_winner(ballot, 0):
+            return 0
+        return self._get_outside_voters(proposal.stage_index).unassigned_count
+
+    def _get_outside_voters(self, stage_index: int) -> OutsideVoters:
+        if stage_index not in self._outside_voters:
+            stage = self._spec.stages[stage_index]
+            self._outside_voters[stage_index] = self._electorate.count_outside_voters(stage)
+        return self._outside_voters[stage_index]
+
+    def _is_contested(self, ballot: _Ballot) -> bool:
+        """Return whether the record, another vote or an exclusion speaks against the votes."""
+        if self._contradicts_record(ballot):
+            return True
+        if ballot.proposal.is_in_row or not ballot.groups:
+            return False
+        return len(ballot.groups) > 1 or (
+            ballot.proposal.key not in self._recorded
+            and all(map(self._electorate.is_excluded, ballot.groups[0].worker_ids))
+        )
+
+    def _contradicts_record(self, ballot: _Ballot) -> bool:
+        proposal = ballot.proposal
+        if (recorded := self._recorded.get(proposal.key)) is None:
+            return False
+        return (proposal.kind == "library" or self._is_binding(recorded, proposal)) and not all(
+            recorded.agrees_with(group.observation) for group in ballot.groups
+        )
+
+    def _request_voters(self, ballot: _Ballot, unasked_count: int) -> None:
+        ballot.is_borrowing, index = True, ballot.proposal.stage_index
+        vote_count = len(ballot.awaited_ids) + max(len(g.worker_ids) for g in ballot.groups)
+        missing_count = count_missing_votes(vote_count, ballot.count_voters() + unasked_count)
+        counts = self.missing_voter_counts
+        counts[index] = max(counts.get(index, 0), missing_count)
+
+    def _select_winner(self, ballot: _Ballot, unasked_count: int) -> _Group | None:
         proposal, groups = ballot.proposal, ballot.groups
         recorded = self._recorded.get(proposal.key)
         matching = next(
@@ -220,12 +305,14 @@ class Agreement:
         is_binding &= self._spec.on_change not in ("keep", "reprocess")
         if is_binding and (matching or ballot.awaited_ids or not groups):
             return matching
-        largest = max(groups, key=lambda group: len(group.worker_ids), default=None)
-        voter_count = len(ballot.awaited_ids) + sum(len(group.worker_ids) for group in groups)
-        if largest and (is_binding or 2 * len(largest.worker_ids) > voter_count):
+        largest, voter_count = ballot.find_largest_group(), ballot.count_voters() + unasked_count
+        if largest and not count_missing_votes(len(largest.worker_ids), voter_count):
             return largest
-        if proposal.kind == "library" and not ballot.awaited_ids:
-            return matching
+        if not (ballot.awaited_ids or unasked_count):
+            if is_binding:
+                return largest
+            if proposal.kind == "library":
+                return matching
         # Most stages load no file. They do not wait for the constructors of other workers.
         is_empty = proposal.kind == "construction" and len(groups) == 1 and not proposal.files
         return largest if is_empty and (matching or not recorded) else None

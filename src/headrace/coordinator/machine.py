@@ -21,6 +21,7 @@ from headrace.coordinator.commands import (
 from headrace.coordinator.observer import RunObserver, report_outage
 from headrace.coordinator.run import Run
 from headrace.coordinator.scheduling.allocation import JobDemand, WorkerOffer, allocate_workers
+from headrace.coordinator.scheduling.electorate import Electorate, borrow_voters
 from headrace.coordinator.scheduling.jobs import (
     NOTICE_DELAY_S,
     Job,
@@ -91,6 +92,7 @@ class Coordinator:
         for job in list(self._queue.unfinished_jobs.values()):
             self._first_move_s = start_time_s + RECOVERY_MOVE_DELAY_S
             job.recovery_end_s = start_time_s + RECOVERY_DELAY_S
+            self._expect_reconnections(job)
             job.history.record_event("coordinator_changed", f"{name} took over the job")
             if message := find_spec_error(job.get_spec()):
                 self._queue.end_job(job, "failed", message, start_time_s)
@@ -315,6 +317,10 @@ class Coordinator:
             job, RunObserver(job.history), self._time_s
         )
         job.find_spare_budget = partial(self._registry.find_spare_budget, job.job_id)
+        job.electorate = Electorate(
+            lambda stage: self._registry.count_outside_voters(job.job_id, stage, self._time_s),
+            self._registry.is_excluded,
+        )
         self._queue.start_job(job)
         assert job.admission is not None
         self._outbox.add_command(OpenRun(job.job_id, job.get_spec(), job.admission))
@@ -337,7 +343,9 @@ class Coordinator:
         if job.is_cancelled:
             self._stop_job(job, "cancelled", "")
             return
-        self._registry.disconnect_workers(self._open_jobs.pop(job.job_id))
+        open_job = self._open_jobs.pop(job.job_id)
+        self._registry.disconnect_workers(open_job)
+        self._registry.expect_reconnections(open_job.workers, self._time_s + RETURN_TIMEOUT_S)
         self._outbox.add_command(CloseRun(job.job_id))
         job.is_recovered, job.recovery_end_s = True, self._time_s + RECOVERY_DELAY_S
         if is_table_busy and job.fill_status:
@@ -350,6 +358,12 @@ class Coordinator:
         else:
             job.reopen_count += 1
             self._open_job(job)
+
+    def _expect_reconnections(self, job: Job) -> None:
+        """Count the workers that the job had under the previous coordinator as voters."""
+        records = job.history.take_snapshot().workers
+        worker_ids = [item.worker_id for item in records if item.state in ("active", "excluded")]
+        self._registry.expect_reconnections(worker_ids, self._time_s + RETURN_TIMEOUT_S)
 
     def _stop_job(self, job: Job, state: JobState, message: str) -> None:
         """End a job that has not succeeded, once its table no longer changes."""
@@ -397,6 +411,7 @@ class Coordinator:
             return
         demands = list(map(self._describe_demand, jobs))
         allocation, default_id = self._compute_allocation(jobs, demands, offers)
+        allocation = self._borrow_voters(jobs, offers, allocation)
         served_ids = {item.job_id for item in demands if not item.max_worker_count}
         served_ids.update(allocation.values())
         if not served_ids and not self._open_jobs:
@@ -487,6 +502,16 @@ class Coordinator:
             # Another job gets the larger worker. It must run, to end and release that worker.
             fallback = fallback or allocation
         return fallback or allocate_workers(demands, offers), None
+
+    def _borrow_voters(
+        self, jobs: list[Job], offers: list[WorkerOffer], allocation: dict[str, str]
+    ) -> dict[str, str]:
+        """Only one job borrows at a time, because two majorities overlap."""
+        for job in sorted(jobs, key=lambda job: -job.effective_priority):
+            open_job = self._open_jobs.get(job.job_id)
+            if open_job and open_job.run and (counts := open_job.run.count_missing_voters()):
+                return borrow_voters(job.job_id, job.get_spec().stages, counts, offers, allocation)
+        return allocation
 
     def _list_oversize_runs(self, jobs: list[Job]) -> dict[str, Run]:
         """Return the runs whose remaining inputs are all oversized, by job id and precedence."""

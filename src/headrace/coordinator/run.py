@@ -11,7 +11,7 @@ from pyroaring import BitMap
 from headrace.coordinator.agreement import Agreement
 from headrace.coordinator.attribution.controls import ControlLeases
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
-from headrace.coordinator.attribution.hosts import StageHosts
+from headrace.coordinator.attribution.hosts import ExpectedWorkers, StageHosts
 from headrace.coordinator.attribution.oversize import OversizeRetries
 from headrace.coordinator.attribution.policy import FailurePolicy
 from headrace.coordinator.attribution.quarantine import Quarantine
@@ -58,6 +58,7 @@ _LOSS_SAVE_DELAY_S = 1.0
 _NO_WORKERS = "waiting for a worker to connect"
 _REWRITING = "the workers are rewriting files of the table"
 _AUDITING = "checking the manifest for repeated ids before the first commit"
+_BORROWING = "waiting for the votes of more workers, because a file, a library or a row differs"
 _REPLAYING = "comparing a sample of the table with this pipeline before the first commit"
 
 
@@ -77,7 +78,15 @@ class Run:
         self._recovery_deadline_s = time_s + MAX_RECOVERY_S
         self._progress = progress = JobProgress(spec, snapshot, time_s)
         self._membership = Membership(spec.stages)
-        self.agreement = Agreement(run_id, spec, snapshot.observations, self._membership, outbox)
+        self.agreement = Agreement(
+            run_id,
+            spec,
+            snapshot.observations,
+            self._membership,
+            outbox,
+            job_id=job.job_id,
+            electorate=job.electorate,
+        )
         self._is_invalidating = False
         groups = snapshot.replacement_groups
         self.leases = LeaseTable(progress.initial_positions, [group.positions for group in groups])
@@ -147,7 +156,10 @@ class Run:
             logs=job.logs,
             outbox=outbox,
         )
+        # The workers that the job had under an earlier coordinator, and that have not returned.
+        self._absent_workers = ExpectedWorkers()
         for record, absence_s in job.history.list_expected_workers():
+            self._absent_workers.add_worker(record, time_s - absence_s)
             self._outcomes.oversize.departed.add_worker(record, time_s - absence_s)
         self._is_audited = snapshot.is_audited
         routes = RoutePlanner(self._hosts, self.scheduler)
@@ -229,6 +241,7 @@ class Run:
         self._membership.add_worker(spec)
         self.agreement.add_worker(spec)
         self._hosts.record_return(spec.worker_id)
+        self._absent_workers.remove_worker(spec.worker_id)
         self._outcomes.oversize.departed.remove_worker(spec.worker_id)
         if spec.can_run(self._spec.stages[-1]):
             self.rewrites.add_writer(spec, time_s)
@@ -420,6 +433,13 @@ class Run:
         """Return the number of inputs, rewrite tasks and replays that need a worker."""
         return len(self.leases.outstanding) + self.rewrites.pending_count + self.replay.is_running
 
+    def count_missing_voters(self) -> dict[int, int]:
+        """Return by stage index how many workers a vote must borrow. It keeps the members too."""
+        if self._result or not self._has_inputs_to_run:
+            return {}
+        first, second = self.agreement.missing_voter_counts, self._checks.missing_voter_counts
+        return {key: max(first.get(key, 0), second.get(key, 0)) for key in first | second}
+
     def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
         """Return `status` with the run's progress, and with what the run is waiting for."""
         if not status.has_ended:
@@ -436,6 +456,8 @@ class Run:
                 status = replace(status, message=redact_and_truncate(message))
             elif self.rewrites.pending_count and not self.leases.outstanding:
                 status = replace(status, message=_REWRITING)
+            elif self.count_missing_voters():
+                status = replace(status, message=_BORROWING)
             elif not self._is_audited:
                 status = replace(status, message=_AUDITING)
             elif self.replay.is_running:
@@ -623,7 +645,8 @@ class Run:
             spec = self._newly_excluded.pop()
             unserved = filterfalse(self._job.has_spare_worker, self._list_awaited_stages())
             for stage in filter(spec.can_run, unserved):
-                if self._hosts.get_expected_budget(self._spec.stages.index(stage), time_s):
+                budget = self._hosts.get_expected_budget(self._spec.stages.index(stage), time_s)
+                if budget or self._absent_workers.find_budget(stage, time_s):
                     self._newly_excluded.append(spec)  # A worker without a fault may be restarting.
                     return None
                 return (

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from headrace.coordinator.commands import CloseConnection, Outbox
 from headrace.coordinator.observer import RunObserver
 from headrace.coordinator.run import Run
 from headrace.coordinator.scheduling.allocation import WorkerOffer
+from headrace.coordinator.scheduling.electorate import OutsideVoters
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages import control
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
@@ -105,6 +106,11 @@ class WorkerRegistry:
         self.lost_count = 0
         # The workers that have recently left the cluster, each with its time, oldest first.
         self._departures: deque[tuple[WorkerSpec, float]] = deque()
+        # The workers that are expected to reconnect until `_reconnection_deadline_s`.
+        self._absent_ids: set[str] = set()
+        self._reconnection_deadline_s = -math.inf
+        # How many new workers have connected meanwhile. A restarted worker has a new id.
+        self._replacement_count = 0
 
     def register_worker(
         self, connection_id: int, registration: control.Register, time_s: float
@@ -118,6 +124,10 @@ class WorkerRegistry:
         worker = self.workers[connection_id] = Worker(connection_id, registration.spec, time_s)
         worker.fault = describe_release_fault(registration.spec.release, self._release)
         self._outbox.connection_ids[worker_id] = connection_id
+        if worker_id in self._absent_ids:
+            self._absent_ids.remove(worker_id)
+        elif previous is None:
+            self._replacement_count += 1
         if previous:
             worker.peak_bytes = previous.peak_bytes
         self.timed_out_count = max(self.timed_out_count - 1, 0)
@@ -252,6 +262,35 @@ class WorkerRegistry:
             and not worker.fault
         )
         return max(budgets, default=0)
+
+    def expect_reconnections(self, worker_ids: Iterable[str], deadline_s: float) -> None:
+        """Count the disconnected workers `worker_ids` as voters until `deadline_s`."""
+        if deadline_s > self._reconnection_deadline_s:
+            self._absent_ids.clear()
+        self._absent_ids.update(worker_ids)
+        self._reconnection_deadline_s, self._replacement_count = deadline_s, 0
+
+    def count_outside_voters(self, job_id: str, stage: StageSpec, time_s: float) -> OutsideVoters:
+        """A worker that has yet to reconnect counts for any `stage`, since its spec is unknown."""
+        open_job, unassigned_count, busy_count = self._open_jobs[job_id], 0, 0
+        if time_s < self._reconnection_deadline_s:
+            unassigned_count = max(len(self._absent_ids) - self._replacement_count, 0)
+        for worker in self.workers.values():
+            # It is a member of the job, or is leaving the cluster.
+            if not worker.is_moving if worker.is_draining else worker.open_job is open_job:
+                continue
+            is_excluded = worker.fault or worker.spec.worker_id in open_job.job.exclusions
+            if is_excluded or not worker.spec.can_run(stage):
+                continue
+            if worker.is_moving or not (worker.open_job or worker.deferred_registration):
+                unassigned_count += 1
+            else:
+                busy_count += 1
+        return OutsideVoters(unassigned_count, busy_count)
+
+    def is_excluded(self, worker_id: str) -> bool:
+        """Return whether any open job has excluded the worker."""
+        return any(worker_id in item.job.exclusions for item in self._open_jobs.values())
 
     def _record_departure(self, spec: WorkerSpec, time_s: float) -> None:
         self._departures.append((spec, time_s))

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from headrace.coordinator.agreement import VOTE_TIMEOUT_S
 from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
@@ -17,6 +18,7 @@ from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.samples import RecentOutputs, Sample
 from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
 from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages.control import Admission
 from headrace.protocol.messages.job import WorkerSpec
@@ -31,6 +33,8 @@ _SAMPLE_AGE_S = 600.0
 _LOSS_DELAY_S, _DIFFERENCE_DELAY_S, _MAX_LOSS_DELAY_S = 0.25, 15.0, 8.0
 # Once most candidates differ before the job's first commit, the others get this long to match.
 _MINORITY_TIMEOUT_S = 15.0
+# A borrowed worker stays this long at most, to match the table and to arbitrate a difference.
+_BORROW_TIMEOUT_S = 120.0
 
 _CHECKING = "comparing the rows of the workers that have joined with those of the table"
 _UNCHECKED = "a worker has joined unchecked, because it could run no committed input again"
@@ -71,6 +75,8 @@ class WorkerChecks:
         is_awaited: A stage has candidates, but no admitted worker.
         notice: Set once a worker was admitted without a comparison, although the table has rows.
         fault: Set if all workers of a stage differ. The job must fail with this message.
+        missing_voter_counts: By stage index, while the job borrows workers because its own differ:
+            how many more must join it.
     """
 
     def __init__(
@@ -86,6 +92,7 @@ class WorkerChecks:
     ) -> None:
         self.notice = self.fault = ""
         self.is_awaited = False
+        self.missing_voter_counts: dict[int, int] = {}
         self.recent_outputs = RecentOutputs()
         self._job = job
         self._context = context
@@ -105,6 +112,9 @@ class WorkerChecks:
         self._unchecked_indexes: dict[str, frozenset[int]] = {}
         self._is_tick_due = False
         self._majority_start_s = math.inf
+        self._borrow_deadline_s = -math.inf
+        # By stage index: when the members that have had no share of the stage lose their votes.
+        self._share_deadlines_s: dict[int, float] = {}
 
     def add_worker(self, spec: WorkerSpec, admission: Admission | None) -> Admission:
         """Return the state of a worker that joins. `admission` is that which it has reported."""
@@ -176,7 +186,7 @@ class WorkerChecks:
         return not worker_ids.isdisjoint(self._candidates)
 
     def _apply_majority(self) -> None:
-        """Decide about the job if no admitted worker remains, and most candidates differ."""
+        """Decide about the job if no admitted worker remains, and most of the cluster differs."""
         time_s, candidates = self._context.time_s, self._list_awaited_candidates()
         # A worker that was admitted since then may have shown that another one was the cause.
         unserved_count = len(self._context.routes.list_unserved_indexes()) if candidates else 0
@@ -185,7 +195,7 @@ class WorkerChecks:
             for candidate in candidates
             if candidate.verdict and candidate.verdict_unserved_count <= unserved_count
         ]
-        if 2 * len(verdicts) <= len(candidates):
+        if self._update_missing_voters(candidates) or 2 * len(verdicts) <= len(candidates):
             self._majority_start_s = math.inf
             return
         self._majority_start_s = min(self._majority_start_s, time_s)
@@ -202,6 +212,31 @@ class WorkerChecks:
                 f"{next(item.spec.worker_id for item in candidates if item.verdict)}, "
                 f"{_describe_verdict(verdicts[0])}"
             )
+
+    def _update_missing_voters(self, candidates: list[_Candidate]) -> bool:
+        """Return whether too few of a stage's `candidates` differ to outvote unasked workers."""
+        time_s, counts = self._context.time_s, self.missing_voter_counts
+        if counts:
+            has_verdict = any(candidate.verdict for candidate in self._candidates.values())
+            is_held = has_verdict and time_s < self._borrow_deadline_s
+            counts = self.missing_voter_counts = dict.fromkeys(counts if is_held else (), 0)
+        if not any(candidate.verdict for candidate in candidates):
+            return False
+        lacks_majority = False
+        for index in self._context.routes.list_unserved_indexes():
+            stage = self._membership.stages[index]
+            voters = [item for item in candidates if item.spec.can_run(stage)]
+            vote_count = sum(candidate.verdict is not None for candidate in voters)
+            if not vote_count:
+                continue
+            # Members without a share of `max_concurrency` get one in turn, from those that differ.
+            deadline_s = self._share_deadlines_s.setdefault(index, time_s + VOTE_TIMEOUT_S)
+            members = self._membership.workers_by_stage[index] if time_s < deadline_s else voters
+            voter_count = len(members) + self._job.electorate.count_outside_voters(stage).total_count
+            if voter_count > len(voters) and count_missing_votes(vote_count, voter_count):
+                counts[index] = count_missing_votes(len(members), voter_count)
+                lacks_majority, self._borrow_deadline_s = True, time_s + _BORROW_TIMEOUT_S
+        return lacks_majority
 
     def _list_awaited_candidates(self) -> list[_Candidate]:
         """Return the candidates for the stages that have no admitted worker."""
@@ -291,6 +326,7 @@ class WorkerChecks:
     def _handle_verdict(self, candidate: _Candidate, verdict: Verdict) -> None:
         time_s = self._context.time_s
         if verdict.kind == "equal":
+            self._share_deadlines_s.clear()
             self._accept_route(candidate, verdict.route)
             return
         self._sample_expiry_s = time_s

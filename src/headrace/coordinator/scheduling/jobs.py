@@ -21,6 +21,7 @@ from headrace.coordinator.commands import (
 )
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.logs import LogRing, redact_and_truncate
+from headrace.coordinator.scheduling.electorate import Electorate
 from headrace.coordinator.scheduling.exclusions import Exclusions
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.job import JobSpec, StageSpec
@@ -104,6 +105,7 @@ class Job:
     exclusions: Exclusions = field(default_factory=Exclusions)
     # The largest budget of a connected worker outside this job that can run the stage, or 0.
     find_spare_budget: Callable[[StageSpec], int] = lambda _: 0
+    electorate: Electorate = field(default_factory=Electorate)
     # Set while the job runs. It takes `status` and the time, and adds the progress.
     fill_status: Callable[[JobStatus, float], JobStatus] | None = None
     waiters: list[Waiter] = field(default_factory=list)

@@ -47,6 +47,8 @@ class Observation(Struct, frozen=True, omit_defaults=True):
     readers: frozenset[int] | None = None
     # A source row names the file. It may be a long recording, so other workers are not asked.
     is_in_row: bool = False
+    # In a table's record: the latest job that has accepted it.
+    job_id: str = ""
 
     @property
     def key(self) -> ObservationKey:
