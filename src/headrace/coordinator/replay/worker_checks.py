@@ -232,7 +232,8 @@ class WorkerChecks:
             # Members without a share of `max_concurrency` get one in turn, from those that differ.
             deadline_s = self._share_deadlines_s.setdefault(index, time_s + VOTE_TIMEOUT_S)
             members = self._membership.workers_by_stage[index] if time_s < deadline_s else voters
-            voter_count = len(members) + self._job.electorate.count_outside_voters(stage).total_count
+            outside_voters = self._job.electorate.count_outside_voters(stage)
+            voter_count = len(members) + outside_voters.total_count
             if voter_count > len(voters) and count_missing_votes(vote_count, voter_count):
                 counts[index] = count_missing_votes(len(members), voter_count)
                 lacks_majority, self._borrow_deadline_s = True, time_s + _BORROW_TIMEOUT_S
