@@ -62,10 +62,20 @@ A model that the first call loads and keeps has one reader too. With one executo
 
 A lookup file that every call opens has lost its readers by then, and costs nothing.
 
+One set of files per constructor tied a table to `--memory-enforcement`: without the gate, a safetensors file seemed to be no longer read, and a healthy worker was excluded.
+
+| Option | Result |
+|---|---|
+| Between modes, require only the files of the side without the gate | Misses a removed adapter that both sides would see |
+| Mark each native file in the one observation | Agreement is no longer transitive, so groups of votes overlap, and a job without the gate erases the record of native files |
+| Two observations: the files of Python code, and all files (chosen) | Workers without the gate abstain on the second and leave its record alone. The vote is unchanged |
+
+So the audit hook also runs under the gate, until the constructors end.
+
 **Not solved.** A call that picks its weights by a changing path, such as the newest checkpoint, opens a new file. Refusing every new shared file would refuse a model per language
 and an annotation file per video. Refusing a new file of a replayed input would refuse a cache that an earlier job has filled. Likewise, a lazily loaded model passes together with the input that loaded it
 if no second executor has loaded it: after the sidecars of other inputs, or in a first job whose inputs all ran at once. Replay remains for both, and the manual says to load weights in the constructor.
 
 **Not built.** Checking all recorded paths when a job starts would need the paths in the table, and would refuse the edited sidecar of an input that the job skips. A file that no call opens mixes no rows.
 
-**Tests.** `tests/end_to_end/test_observed_files.py`, `test_changed_files.py`, `test_lazy_models.py`, `tests/worker/test_observation.py`. The replay tests had used a file for their weights, and now use the target of a link.
+**Tests.** `tests/end_to_end/test_observed_files.py`, `test_changed_files.py`, `test_lazy_models.py`, `test_observation_modes.py`, `tests/worker/test_observation.py`. The replay tests had used a file for their weights, and now use the target of a link.

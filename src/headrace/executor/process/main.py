@@ -1,5 +1,6 @@
 """The entry point of an executor process. The fork server imports this module once."""
 
+import contextlib
 import mmap
 import os
 import socket
@@ -19,6 +20,7 @@ from headrace.executor.process.observation import (
     ImportObserver,
     exempt_imports,
     exempt_library_sources,
+    report_construction_opens,
     report_opens,
 )
 from headrace.executor.process.share_watchdog import start_share_watchdog
@@ -56,8 +58,17 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         exempt_imports()
     if context.config.reports_opens:
         report_opens(context.status, context.channel.send)
+    open_reports = (
+        report_construction_opens(context.status, context.channel.send)
+        if context.config.reports_construction_opens
+        else contextlib.nullcontext()
+    )
     try:
-        with postpone_full_collections(), exempt_library_sources(context.config.stages):
+        with (
+            postpone_full_collections(),
+            exempt_library_sources(context.config.stages),
+            open_reports,
+        ):
             runner = _construct_runner(context)
         if runs_user_code:
             retain_large_blocks(context.config.budget_bytes)

@@ -11,7 +11,7 @@ from types import ModuleType
 from typing import Any, BinaryIO, Literal
 
 from headrace.memory.gate import UNOBSERVED_FLAGS
-from headrace.protocol.messages.executor import FileOpened, ModulesImported
+from headrace.protocol.messages.executor import ConstructionOpens, FileOpened, ModulesImported
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.status_cell import StatusCell
 
@@ -124,17 +124,32 @@ def _open_descriptor(path: str, flags: int) -> int:
     return os.open(path, flags | UNOBSERVED_FLAGS)
 
 
-def report_opens(status: StatusCell, send_message: Callable[[FileOpened], None]) -> None:
-    """Report the opens of Python code in this process, for a worker that has no gate."""
-    pid = os.getpid()
+@contextlib.contextmanager
+def report_construction_opens(
+    status: StatusCell, send_message: Callable[[ConstructionOpens], None]
+) -> Iterator[None]:
+    """Report the opens of Python code in the block, in one message at its end."""
+    opens: list[FileOpened] = []
+    stop_reports = report_opens(status, opens.append)
+    yield
+    stop_reports()
+    send_message(ConstructionOpens(opens))
+    opens.clear()
+
+
+def report_opens(
+    status: StatusCell, send_message: Callable[[FileOpened], None]
+) -> Callable[[], None]:
+    """Report the opens of Python code in this process, until the returned function is called."""
+    pid, events = os.getpid(), {"open", "os.rename"}
 
     def observe_event(event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in events:
+            return
         if event == "open":
             path, flags = arguments[0], arguments[2]
-        elif event == "os.rename":
-            path, flags = arguments[1], os.O_WRONLY | os.O_CREAT
         else:
-            return
+            path, flags = arguments[1], os.O_WRONLY | os.O_CREAT
         if isinstance(path, int) or os.getpid() != pid:
             return
         # A signal handler reads /proc, perhaps while this thread is sending a message.
@@ -149,3 +164,4 @@ def report_opens(status: StatusCell, send_message: Callable[[FileOpened], None])
             )
 
     sys.addaudithook(observe_event)
+    return events.clear

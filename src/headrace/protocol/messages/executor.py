@@ -41,6 +41,7 @@ class Configure(_Message):
     # What the executor reports for the agreement of the workers. A gate sees the opens itself.
     reports_imports: bool = False
     reports_opens: bool = False
+    reports_construction_opens: bool = False
 
 
 class RunTask(_Message):
@@ -134,7 +135,7 @@ class ModulesImported(_Message):
 
 
 class FileOpened(_Message):
-    """An executor without the gate has opened a file. The last fields are from its status cell."""
+    """Python code has opened a file. The last fields are from the executor's status cell."""
 
     # Empty if `name` is absolute.
     directory: bytes
@@ -142,6 +143,12 @@ class FileOpened(_Message):
     flags: int
     activity: int
     attempt_id: int
+
+
+class ConstructionOpens(_Message):
+    """Precedes `Ready` under the gate, which cannot tell these opens from those of native code."""
+
+    opens: list[FileOpened]
 
 
 class RequestBlock(_Message):
@@ -281,4 +288,4 @@ ExecutorMessage = (
     | RewriteDone
 )
 # These end in the supervisor's I/O layer, which delays later messages for them.
-ObservationMessage = ModulesImported | FileOpened
+ObservationMessage = ModulesImported | FileOpened | ConstructionOpens

@@ -24,7 +24,13 @@ from headrace.protocol.status_cell import BACKOFF
 from headrace.units import GIB
 from headrace.worker.observation.exemptions import Exemptions
 from headrace.worker.observation.file_reader import Stamp
-from headrace.worker.observation.run_observer import RunObserver, describe_file, describe_libraries
+from headrace.worker.observation.run_observer import (
+    GATE_CONSTRUCTION,
+    PYTHON_CONSTRUCTION,
+    RunObserver,
+    describe_file,
+    describe_libraries,
+)
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
 # A larger file that a source row names is hashed only once a second input reads it.
@@ -86,6 +92,8 @@ class ExecutorObserver:
         # By stage offset and normal path: what the constructors have read, and have written.
         self._loaded_files: dict[tuple[int, str], _LoadedFile] = {}
         self._written_files: dict[tuple[int, str], OpenedFile] = {}
+        # Under the gate: the keys of `_loaded_files` that Python code has opened.
+        self._python_keys: set[tuple[int, str]] = set()
         # The first files of a stage's calls. Each is a sidecar, or a model that stays in memory.
         self._first_files: dict[ObservationKey, Observation] = {}
         self._has_voted = False
@@ -149,6 +157,9 @@ class ExecutorObserver:
         )
         return True
 
+    def set_python_files(self, files: Iterable[OpenedFile]) -> None:
+        self._python_keys = {(f.stage_offset, f.normal_path) for f in files if f.is_read}
+
     async def check_construction(self, *, uses_network: bool) -> bool:
         """Return True once the constructors' files are accepted, or False if one has changed."""
         self.is_constructed = True
@@ -156,8 +167,7 @@ class ExecutorObserver:
         for offset in self._user_offsets:
             if (files := await self._list_digests(offset, uses_network)) is None:
                 return False
-            index = self._first_index + offset
-            observations.append(Observation(index, "construction", files=(*files, *earlier_files)))
+            observations += self._describe_construction(offset, files, earlier_files)
             # Without fusion, a later stage may read them itself, such as at a shared import.
             earlier_files += [replace(file, role="optional") for file in files]
         self._end_construction(has_failed=False)
@@ -184,6 +194,22 @@ class ExecutorObserver:
         self._end_construction(has_failed=True)
         for file in self._loaded_files.values():
             file.digest.cancel()
+
+    def _describe_construction(
+        self, offset: int, files: list[FileDigest], earlier_files: list[FileDigest]
+    ) -> list[Observation]:
+        files_by_identifier = {PYTHON_CONSTRUCTION: files}
+        if self._run.is_gated:
+            python_files = [
+                file if (offset, file.path) in self._python_keys else replace(file, role="optional")
+                for file in files
+            ]
+            files_by_identifier = {PYTHON_CONSTRUCTION: python_files, GATE_CONSTRUCTION: files}
+        index = self._first_index + offset
+        return [
+            Observation(index, "construction", identifier, files=(*own_files, *earlier_files))
+            for identifier, own_files in files_by_identifier.items()
+        ]
 
     def _end_construction(self, *, has_failed: bool) -> None:
         for offset in () if self._has_voted else self._user_offsets:

@@ -25,6 +25,9 @@ from headrace.worker.observation.libraries import find_library
 _MAX_RECENT_FILE_COUNT = 4096
 # The second restart is for a new executor that begins with a retry of the same input.
 _MAX_RESTART_COUNT = 2
+# The identifiers of a stage's constructions. The first requires only the files that Python code
+# has opened, which every worker sees. The second requires all, and only gated workers vote on it.
+PYTHON_CONSTRUCTION, GATE_CONSTRUCTION = "", "gate"
 # In the Hugging Face cache, the path of a file depends on the machine and on the commit.
 _SNAPSHOT_PATTERN = re.compile(r".*/(models--[^/]+/)snapshots/[^/]+/")
 
@@ -53,6 +56,7 @@ class RunObserver:
     Args:
         construct_stage: Starts an executor of the stage with that index, if it fits at once.
         start_task: Runs a coroutine until it ends or the run stops.
+        is_gated: Whether this worker also sees the opens of native code and subprocesses.
     """
 
     def __init__(
@@ -61,8 +65,11 @@ class RunObserver:
         send_message: Callable[[ReportObservations], None],
         construct_stage: Callable[[int], None],
         start_task: Callable[[Coroutine[Any, Any, None]], object],
+        *,
+        is_gated: bool,
     ) -> None:
         self.run = run
+        self.is_gated = is_gated
         self.files = FileReader()
         self._send_message = send_message
         self._construct_stage = construct_stage
@@ -158,7 +165,8 @@ class RunObserver:
         """The coordinator may be waiting for the vote of this construction."""
         self._construction_counts[stage_index] -= 1
         if has_failed and not self._construction_counts[stage_index]:
-            self._send_report(abstentions=[Observation(stage_index, "construction").key])
+            identifiers = (PYTHON_CONSTRUCTION, GATE_CONSTRUCTION)
+            self._send_report(abstentions=[(stage_index, "construction", i) for i in identifiers])
 
     def repeat_reports(self) -> None:
         """Call it on each new connection, and when a provisional run is confirmed."""
@@ -201,7 +209,9 @@ class RunObserver:
 
     def _will_report(self, query: Observation) -> bool:
         """Only a construction answers for itself, because each worker may load its own paths."""
-        if query.kind != "construction":
+        if query.kind != "construction" or (
+            query.identifier == GATE_CONSTRUCTION and not self.is_gated
+        ):
             return False
         if not self._construction_counts[query.stage_index]:
             self._construct_stage(query.stage_index)

@@ -8,6 +8,7 @@ from typing import Any
 from headrace.memory.gate import Notification, Syscall
 from headrace.memory.opens import PATH_SYSCALLS, OpenCall, is_network_connection, read_open_call
 from headrace.protocol.messages.executor import (
+    ConstructionOpens,
     EmitBlock,
     EmitLog,
     ExecutorMessage,
@@ -65,9 +66,10 @@ class ObservationHost:
 
     def handle_message(self, message: ExecutorMessage | ObservationMessage) -> None:
         if isinstance(message, FileOpened):
-            call = OpenCall(message.directory, message.name, message.flags)
-            if file := self._observer.select_file(call, message.activity, is_main_thread=True):
+            if file := self._select_file(message):
                 self._add_barrier(self._check_file(file, message.attempt_id))
+        elif isinstance(message, ConstructionOpens):
+            self._observer.set_python_files(filter(None, map(self._select_file, message.opens)))
         elif isinstance(message, ModulesImported):
             self._add_barrier(self._observer.check_modules(message.names))
         elif type(message) is Ready:
@@ -87,6 +89,10 @@ class ObservationHost:
         if type(message) is EmitBlock and not self._observer.check_output(message.segments):
             message = ReplaceExecutor()
         self._deliver_message(message)
+
+    def _select_file(self, message: FileOpened) -> OpenedFile | None:
+        call = OpenCall(message.directory, message.name, message.flags)
+        return self._observer.select_file(call, message.activity, is_main_thread=True)
 
     def _check_file(self, file: OpenedFile, attempt_id: int) -> Coroutine[Any, Any, bool]:
         inputs = self._list_inputs(attempt_id) if self._observer.is_constructed else []

@@ -74,6 +74,7 @@ class RunHost:
             resources.send_to_coordinator,
             lambda index: self.post_event(events.ConstructionRequested(index)),
             start_task,
+            is_gated=resources.fork_server.is_gated,
         )
         self._is_stopped = False
         self._is_heap_poll_scheduled = self._is_sampling_scheduled = False
@@ -174,7 +175,8 @@ class RunHost:
             schema=self.run.schema,
             is_background=command.is_background,
             reports_imports=command.stages[0].kind not in ("fetch", "write"),
-            reports_opens=observer.observes_files and not resources.fork_server.is_gated,
+            reports_opens=observer.observes_files and not self.observer.is_gated,
+            reports_construction_opens=observer.observes_files and self.observer.is_gated,
         )
         list_inputs = partial(self._list_inputs, executor_id)
         executor = ExecutorHost(executor_id, config, status, self.post_event, observer, list_inputs)
