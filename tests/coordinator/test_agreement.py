@@ -7,7 +7,12 @@ from headrace.coordinator.agreement import VOTE_TIMEOUT_S, Agreement
 from headrace.coordinator.commands import Outbox
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.protocol.messages import control
-from headrace.protocol.messages.observation import MAX_INPUT_FILE_COUNT, FileDigest, Observation
+from headrace.protocol.messages.observation import (
+    GATE_CONSTRUCTION,
+    MAX_INPUT_FILE_COUNT,
+    FileDigest,
+    Observation,
+)
 from tests.support.coordinator_harness import (
     RUN_ID,
     STAGES,
@@ -100,6 +105,25 @@ def test_job_without_a_majority_stops_and_names_the_groups(build, subject):
     assert (electorate.accepted, electorate.faults) == ([], {})
     for text in (subject, "old on a, b", "new on c, d"):
         assert text in electorate.agreement.fault
+
+
+@pytest.mark.parametrize(("digest", "is_accepted"), [("old", True), (None, True), ("new", False)])
+def test_worker_without_the_gate_waits_until_gated_workers_confirm_the_record(digest, is_accepted):
+    python_files = Observation(STAGE_INDEX, "construction")
+    recorded = replace(build_weights("old"), identifier=GATE_CONSTRUCTION)
+    electorate = Electorate("ab", recorded=[python_files, recorded])
+
+    electorate.report("a", python_files)
+    electorate.report("a", abstentions=[recorded.key])
+    assert electorate.accepted == []
+    if digest is None:
+        electorate.report("b", abstentions=[recorded.key])
+    else:
+        electorate.report("b", python_files, replace(recorded, files=build_weights(digest).files))
+
+    assert (python_files in electorate.accepted) == is_accepted
+    assert ("/model.pt, whose content is new" in electorate.agreement.fault) != is_accepted
+    assert electorate.faults == {}
 
 
 def test_workers_that_abstain_leave_or_never_answer_do_not_count():

@@ -88,3 +88,11 @@ def test_job_without_the_gate_does_not_erase_the_record_of_native_files(run_job,
 
     with pytest.raises(hr.JobFailedError, match=r"another pipeline.*/native"):
         run_job("gate", 3)
+
+
+def test_change_of_a_native_file_is_refused_in_a_mixed_cluster(run_job, tmp_path):
+    run_job("gate", 2)
+    (tmp_path / "native").write_text("new")
+
+    with pytest.raises(hr.JobFailedError, match=r"another pipeline.*/native"):
+        run_job("mixed", 3)

@@ -21,6 +21,8 @@ from headrace.coordinator.scheduling.membership import Membership
 from headrace.protocol.messages.control import ReportObservations, UpdateObservations
 from headrace.protocol.messages.job import JobSpec, WorkerSpec
 from headrace.protocol.messages.observation import (
+    GATE_CONSTRUCTION,
+    PYTHON_CONSTRUCTION,
     Observation,
     ObservationKey,
     find_changed_file,
@@ -196,12 +198,28 @@ class Agreement:
 
     def _add_vote(self, worker_id: str, observation: Observation) -> None:
         if (accepted := self._accepted.get(observation.key)) is None:
+            if observation.key not in self._ballots and (
+                gate := self._get_gate_record(observation)
+            ):
+                self._ballots.setdefault(gate.key, _Ballot(gate))
             ballot = self._ballots.setdefault(observation.key, _Ballot(observation))
             ballot.add_vote(worker_id, observation)
         elif not accepted.agrees_with(observation):
             self._worker_faults.setdefault(worker_id, self._describe_fault(observation, accepted))
         elif (narrowed := _narrow_readers(accepted, observation)) != accepted:
             self._accept(narrowed)
+
+    def _get_gate_record(self, observation: Observation) -> Observation | None:
+        """Return the record that gated workers must confirm before `observation` is accepted.
+
+        Otherwise a worker without the gate would compute rows from a changed native file meanwhile.
+        """
+        if observation.key[1:] != ("construction", PYTHON_CONSTRUCTION):
+            return None
+        recorded = self._recorded.get((observation.stage_index, "construction", GATE_CONSTRUCTION))
+        return (
+            recorded if recorded and recorded.files and recorded.key not in self._accepted else None
+        )
 
     def _add_volatile_file(self, observation: Observation) -> None:
         self.has_volatile_change |= self._recorded.get(observation.key) != observation
@@ -240,6 +258,8 @@ class Agreement:
         return opened
 
     def _decide_ballot(self, ballot: _Ballot) -> None:
+        if (gate := self._get_gate_record(ballot.proposal)) and gate.key in self._ballots:
+            return
         unasked_count = self._count_unasked_voters(ballot)
         if winner := self._select_winner(ballot, unasked_count):
             self._accept(_narrow_readers(winner.observation, ballot.proposal))

@@ -19,6 +19,9 @@ ObservationKey = tuple[int, ObservationKind, str]
 # optional: another construction may read it or not, as with a cache or a scratch file.
 FileRole = Literal["required", "download", "optional"]
 
+# The identifiers of a stage's constructions. The first requires only the files that Python code
+# has opened, which every worker sees. The second requires all, and only gated workers vote on it.
+PYTHON_CONSTRUCTION, GATE_CONSTRUCTION = "", "gate"
 # By stage: how many files of single inputs a table records, and how many of several inputs.
 MAX_INPUT_FILE_COUNT, MAX_SHARED_FILE_COUNT = 64, 1024
 
@@ -34,7 +37,7 @@ class Observation(Struct, frozen=True, omit_defaults=True):
 
     stage_index: int
     kind: ObservationKind
-    # The name of a module, or the digest of a file's path.
+    # The name of a module, the digest of a file's path, or the identifier of a construction.
     identifier: str = ""
     # The name of a distribution, or a file's path. A table stores no path, which may name an input.
     name: str = ""

@@ -13,6 +13,8 @@ from msgspec.structs import replace
 from headrace.memory.opens import OpenCall
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.observation import (
+    GATE_CONSTRUCTION,
+    PYTHON_CONSTRUCTION,
     FileDigest,
     FileRole,
     Observation,
@@ -24,13 +26,7 @@ from headrace.protocol.status_cell import BACKOFF
 from headrace.units import GIB
 from headrace.worker.observation.exemptions import Exemptions
 from headrace.worker.observation.file_reader import Stamp
-from headrace.worker.observation.run_observer import (
-    GATE_CONSTRUCTION,
-    PYTHON_CONSTRUCTION,
-    RunObserver,
-    describe_file,
-    describe_libraries,
-)
+from headrace.worker.observation.run_observer import RunObserver, describe_file, describe_libraries
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
 # A larger file that a source row names is hashed only once a second input reads it.

@@ -14,7 +14,9 @@ from msgspec.structs import replace
 
 from headrace.protocol.messages.control import ReportObservations, StartRun, UpdateObservations
 from headrace.protocol.messages.observation import (
+    GATE_CONSTRUCTION,
     MAX_INPUT_FILE_COUNT,
+    PYTHON_CONSTRUCTION,
     Observation,
     ObservationKey,
     get_file_limit,
@@ -25,9 +27,6 @@ from headrace.worker.observation.libraries import find_library
 _MAX_RECENT_FILE_COUNT = 4096
 # The second restart is for a new executor that begins with a retry of the same input.
 _MAX_RESTART_COUNT = 2
-# The identifiers of a stage's constructions. The first requires only the files that Python code
-# has opened, which every worker sees. The second requires all, and only gated workers vote on it.
-PYTHON_CONSTRUCTION, GATE_CONSTRUCTION = "", "gate"
 # In the Hugging Face cache, the path of a file depends on the machine and on the commit.
 _SNAPSHOT_PATTERN = re.compile(r".*/(models--[^/]+/)snapshots/[^/]+/")
 
