@@ -72,3 +72,9 @@ That needs a shuffle or checkpoints of keyed state. The manual advises `DISTINCT
 An error in an ordered `flat_map` class restarts its input, which only a checkpoint of its state could avoid.
 
 **Tests.** `tests/end_to_end/test_stage_state.py` and `test_stage_processes.py`.
+
+## A stall that remains
+
+An independent review restored an earlier test's workload: one input of 50 rows, of which every tenth raises `ConnectionError` once in each process. The earlier release repeated those calls in place and finished in seconds.
+Now no process may compute them. Beside valid inputs, that input gets its entry after 85 s. Alone it was still running after 700 s and 738 failed calls. The likely cause, not traced, is the rule that a job does not stop while its first
+output emits rows. Failing the job whenever a repeated row gives output would end it, but would also let one such input stop a job of millions.
