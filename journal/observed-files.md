@@ -68,9 +68,10 @@ One set of files per constructor tied a table to `--memory-enforcement`: without
 |---|---|
 | Between modes, require only the files of the side without the gate | Misses a removed adapter that both sides would see |
 | Mark each native file in the one observation | Agreement is no longer transitive, so groups of votes overlap, and a job without the gate erases the record of native files |
-| Two observations: the files of Python code, and all files (chosen) | Workers without the gate abstain on the second and leave its record alone. The vote is unchanged |
+| Two observations: the files of Python code, and all files (chosen) | Workers without the gate abstain on the second and leave its record alone |
 
-So the audit hook also runs under the gate, until the constructors end.
+So the audit hook also runs under the gate, until the constructors end. The first observation is accepted only after the vote on a recorded second one.
+Otherwise a worker without the gate could finish the job with new weights before a gated one had loaded them.
 
 **Not solved.** A call that picks its weights by a changing path, such as the newest checkpoint, opens a new file. Refusing every new shared file would refuse a model per language
 and an annotation file per video. Refusing a new file of a replayed input would refuse a cache that an earlier job has filled. Likewise, a lazily loaded model passes together with the input that loaded it
