@@ -2,6 +2,7 @@
 
 import json
 import runpy
+import sys
 from pathlib import Path
 
 import pytest
@@ -23,6 +24,8 @@ def compute_parts(directory, name, value, **options):
 
 @pytest.mark.parametrize("name", RELEASED_PARTS)
 def test_released_digests_match_the_unchanged_program(tmp_path, name):
+    if name in ("enum", "member_order") and sys.version_info < (3, 11, 7):
+        pytest.skip("that release also computed other digests for this version's enum classes")
     assert list_changed_parts(RELEASED_PARTS[name], compute_parts(tmp_path, name, 2)) == []
 
 
