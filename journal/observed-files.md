@@ -80,3 +80,8 @@ if no second executor has loaded it: after the sidecars of other inputs, or in a
 **Not built.** Checking all recorded paths when a job starts would need the paths in the table, and would refuse the edited sidecar of an input that the job skips. A file that no call opens mixes no rows.
 
 **Tests.** `tests/end_to_end/test_observed_files.py`, `test_changed_files.py`, `test_lazy_models.py`, `test_observation_modes.py`, `tests/worker/test_observation.py`. The replay tests had used a file for their weights, and now use the target of a link.
+
+## A file that several constructors touch
+
+A test failed once in CI, and then in 14 of 120 runs. Each constructor touched its weights, so one executor's touch changed the stamp while the file was hashed for another. That file then had no digest, was
+left out of the observation, and new weights passed. Such a file is now hashed again for as long as its stamp changes and its size does not. None of 240 runs failed.

@@ -214,16 +214,26 @@ class ExecutorObserver:
 
     async def _load_file(self, file: OpenedFile) -> None:
         """Start the digest of a file, which runs beside the constructor."""
-        stamp = await self._files.read_stamp(file.path)
         loaded = self._loaded_files.get(key := (file.stage_offset, file.normal_path))
         # The first stamp of a file that is older than the run shows whether it changes.
-        if stamp and stamp.size_bytes and (not loaded or self._run.is_written_in_run(loaded.stamp)):
+        if loaded and not self._run.is_written_in_run(loaded.stamp):
+            return
+        is_writable, stamp = bool(file.flags & os.O_ACCMODE), None
+        while (stamp := await self._read_new_stamp(file.path, stamp)) and stamp.size_bytes:
             digest = asyncio.ensure_future(self._files.compute_digest(file.path, stamp))
-            self._loaded_files[key] = _LoadedFile(
-                file.path, stamp, digest, bool(file.flags & os.O_ACCMODE)
-            )
-            if self._run.is_written_in_run(stamp):  # The constructor may delete it soon.
-                await self._wait_for_digest(digest)
+            self._loaded_files[key] = _LoadedFile(file.path, stamp, digest, is_writable)
+            # The constructor may delete a new file soon, and others may touch or replace it.
+            if not self._run.is_written_in_run(stamp) or await self._wait_for_digest(digest):
+                return
+            if is_writable or file.path.endswith(_SCRATCH_SUFFIXES):
+                return
+
+    async def _read_new_stamp(self, path: str, previous_stamp: Stamp | None) -> Stamp | None:
+        """Return None if the file is as before, or is growing like a log."""
+        stamp = await self._files.read_stamp(path)
+        if stamp and previous_stamp and stamp.size_bytes != previous_stamp.size_bytes:
+            return None
+        return None if stamp == previous_stamp else stamp
 
     def _find_loaded_file(self, normal_path: str) -> _LoadedFile | None:
         files = (self._loaded_files.get((offset, normal_path)) for offset in self._user_offsets)
