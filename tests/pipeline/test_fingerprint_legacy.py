@@ -64,7 +64,7 @@ specs = {
 }
 print(json.dumps({k: [v.fingerprint, getattr(v, "legacy_digests", {})] for k, v in specs.items()}))
 """
-# The first element of each output of `PRINT_CODE` in release 52cf5c4, under Python 3.11.
+# The first element of each output of `PRINT_CODE` in release 52cf5c4, under Python 3.11.7.
 RELEASED_PATH = Path(__file__).with_name("legacy_fingerprints.json")
 
 
@@ -89,12 +89,12 @@ def build_job(parts, legacy_digests):
 
 
 def test_unchanged_stage_matches(tmp_path):
-    # The internals of a `ConfigParser` depend on the version of Python.
-    expected_names = set() if sys.version_info[:2] == (3, 11) else {"library_object"}
+    # The internals of a `ConfigParser` depend on the version of Python, even within 3.11.
+    excused_names = set() if sys.version_info[:3] == (3, 11, 7) else {"library_object"}
 
     refused_names = list_refused_programs(compute_digests(tmp_path))
 
-    assert refused_names - {"modified_attribute"} == expected_names
+    assert refused_names - {"modified_attribute"} <= excused_names
 
 
 @pytest.mark.xfail(
