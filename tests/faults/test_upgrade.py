@@ -5,9 +5,11 @@ before the last one had finished. From a55ee90 on, a second job with a fifth tex
 The table's URI is /proc/self/cwd/table, which can move.
 """
 
+import re
 import secrets
 import shutil
 import sys
+import time
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
@@ -50,15 +52,26 @@ def resume_jobs(tmp_path):
         yield [client.get_job(job.job_id) for job in client.get_cluster_status().jobs]
 
 
+def wait_for_exclusion(job):
+    """Return the message of the job's first excluded worker."""
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while not (events := [e for e in job.get_history().events if e.kind == "worker_excluded"]):
+        assert time.monotonic() < deadline_s, "no worker was excluded"
+        time.sleep(0.1)
+    return events[0].text
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_unfinished_job_of_an_earlier_release_resumes(tmp_path, table, release):
     if release in RELEASES[2:] and sys.version_info[:2] != (3, 11):
         # These releases saved the stage's bytecode, which is that of Python 3.11.
         with resume_jobs(tmp_path) as jobs:
             for job in jobs:
-                with pytest.raises(hr.JobFailedError, match=r"minor .* submit the job again"):
-                    job.wait(TIMEOUT_S)
+                # It fails only after minutes, in which its previous worker might return.
+                fault = wait_for_exclusion(job)
+                assert re.search(r"minor .* submit the job again", fault)
                 assert job.get_status().error_count == 0
+                job.cancel()
         return
     with resume_jobs(tmp_path) as jobs:
         status, *queued_statuses = [job.wait(TIMEOUT_S) for job in jobs]
