@@ -67,3 +67,9 @@ a difference of 0.2 between rows can be noise. The last column is from small exp
 
 Tar headers are built with numpy for many members at once, because `tarfile` holds the GIL for each, and the local copies run in threads.
 Processes would import a script's `__main__` again, and a local cluster takes about 2 s to start, where an unchanged export takes 0.05 s.
+
+## The threads do not scale
+
+On 16 idle cores, 10 GB took 8 s as on four: 0.46 of a bare copy for Iceberg (2.95 to 5.84 s) and 0.74 for Parquet (6.1 to 11.5 s). Lance did not finish within the run's limit. In memory, 5 GB took 2.5 s against 0.3 s, so the disk is not the cause.
+Three quarters of the samples that hold the GIL are in the reads of `check_page_checksums`. The guess was their allocations, but one reused buffer changed nothing (2.1 to 2.5 s against 1.9 to 2.3 s for 4 GB).
+Not tried: one read for many pages, and processes.
