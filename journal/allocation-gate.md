@@ -121,6 +121,6 @@ median, 0.9 ms at the 99th percentile and 2.9 ms at most (771 events).
 - These grow without a request and are found by polling: unreserved file pages, page tables, the supervisor's heap, `write`
   to a memfd or tmpfs file, and the main stack (up to `RLIMIT_STACK`).
 - A tmpfs file that is neither mapped nor open for writing is not charged.
-- Because of `SA_RESTART`, a stage's own signal handler does not interrupt a blocking `read`, [except for SIGALRM](bug-alarm-restarts-read.md).
+- Because of `SA_RESTART`, a stage's own signal handler does not interrupt a blocking `read`, [except for SIGALRM](bugs/alarm-restarts-read.md).
 - The filter sets `no_new_privs`, so setuid programs gain no privileges in a stage.
 - The aarch64 numbers were checked against the kernel's headers but not run. No container runtime was tried.

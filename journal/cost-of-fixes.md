@@ -1,7 +1,7 @@
 # What the correctness fixes cost
 
 Release a55ee90 and commit 56225c1 (4ae1091 for H.264) ran alternately, three times each, on an idle 32-vCPU AMD EPYC machine, with seed 9284. Every run is
-listed, and none had a wrong row or another violation. Each `bug-*.md` file has the cost of its own fix.
+listed, and none had a wrong row or another violation. Each `bugs/*.md` file has the cost of its own fix.
 
 | Workload | Figure | a55ee90 | With the fixes |
 |---|---|---|---|
@@ -17,9 +17,9 @@ The host was busy during the first pair of `weekly`. At 7adbc50, the worst run o
 
 The cause for `dirty` was traced. The others are read from the code.
 
-- `weekly`: the repeated calls that [check a batch's order](bug-reordered-batch.md).
-- `dirty`: an input that hangs gets its entry only after [15 s](bug-short-hangs.md), which a short job spends at its end. That explains 15.3 s of the difference.
-- H.264: the cores idle for 15 to 17% of the job, where they idled for 4 to 5%. The benchmark submits to a new coordinator without `--state`, which [waits 1.5 s](bug-job-order-gaps.md). [The head of every packet](bug-joined-video-segment.md) of a local MP4 file is also read before any is skipped.
+- `weekly`: the repeated calls that [check a batch's order](bugs/reordered-batch.md).
+- `dirty`: an input that hangs gets its entry only after [15 s](bugs/short-hangs.md), which a short job spends at its end. That explains 15.3 s of the difference.
+- H.264: the cores idle for 15 to 17% of the job, where they idled for 4 to 5%. The benchmark submits to a new coordinator without `--state`, which [waits 1.5 s](bugs/job-order-gaps.md). [The head of every packet](bugs/joined-video-segment.md) of a local MP4 file is also read before any is skipped.
 
 ## After tickets, observed files and the check of joining workers
 

@@ -1,11 +1,11 @@
 # The order of a table's jobs is a ticket in its store
 
 **Problem.** A job must not undo a job or deletion that was submitted later. The order was inferred from the table's epoch at the submission,
-a list of the cluster's earlier jobs, and times (`bug-job-order.md`, `bug-job-order-gaps.md`, `bug-late-manifest.md`). Four known issues remained:
+a list of the cluster's earlier jobs, and times (`bugs/job-order.md`, `bugs/job-order-gaps.md`, `bugs/late-manifest.md`). Four known issues remained:
 
 - Between two clusters, or after an outage at `submit`, the order depended on the machines' clocks.
 - `submit` returned after 5 s of an outage without its manifest, so the job missed a deleted file, or an overwrite within the lag of the store's clock.
-- A job that replay refused had already fenced and failed another cluster's job (`bug-refused-job-fences.md`).
+- A job that replay refused had already fenced and failed another cluster's job (`bugs/refused-job-fences.md`).
 - After a restart without `--state`, the restored order was not saved, and a late `wait()` on a succeeded job blocked its table.
 
 ## Options

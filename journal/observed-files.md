@@ -1,7 +1,7 @@
 # The files that a stage reads are observed, not guessed
 
 **Problem.** The client searched a stage's strings for paths with a model's suffix, and hashed those files if their tensors had a name such as `weight`
-(`bug-model-file-checksums.md`). Replay covered the rest with 16 inputs and a tolerance of 3%. Ten expected failures showed new weights that both missed: a change to one input
+(`bugs/model-file-checksums.md`). Replay covered the rest with 16 inputs and a tolerance of 3%. Ten expected failures showed new weights that both missed: a change to one input
 in 1,000 or of 1%, a widened column, a signed URL, a shard, a cache. A lookup file with a column `weight` was refused. No rule about a file's form tells weights from this week's data.
 
 **Decision.** Every local file that a stage opens is part of the pipeline, and the user lists the exceptions once, in `volatile_files`.

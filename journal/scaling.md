@@ -1,6 +1,6 @@
 # Bottlenecks between 4 and 1,000 workers
 
-`docs/scale.md` has the method and the current figures. Runs here are on real virtual machines
+`docs/internals/scale.md` has the method and the current figures. Runs here are on real virtual machines
 unless marked otherwise. Each was made once, because a 300-machine run costs 60 core-hours, and the
 processors of two machines differ by up to a factor of 2. Small differences mean nothing.
 

@@ -34,7 +34,7 @@ A job's demand is its pending work. With none, the first version still reserved 
 stages, which drained a running job for nothing. `max_concurrency` and open circuits do not lower the
 demand: a limit of one call says nothing about the workers that the other stages need. A measured demand
 (busy workers plus one) would cover both, but is a feedback loop in which every step drains a worker and
-reloads its models, and probes of an open circuit would drive it. It was later built for `max_concurrency` alone (`bug-idle-limited-job.md`).
+reloads its models, and probes of an open circuit would drive it. It was later built for `max_concurrency` alone (`bugs/idle-limited-job.md`).
 
 ## Measured
 

@@ -2,7 +2,7 @@
 
 **Problem.** A `filter` or `flat_map` that remembers rows drops a row that it gets again, after a failed call or a restart of its input. Release 187154c gave such rows
 to a second instance in the same process, and looked for state that both instances shared: digests of instances, snapshots of modules and an analysis of installed packages
-([filter state](bug-filter-state.md), [second construction](bug-second-construction.md)). Each fix found one more place. Of 36 programs with hidden state, 27 lost rows: nine
+([filter state](bugs/filter-state.md), [second construction](bugs/second-construction.md)). Each fix found one more place. Of 36 programs with hidden state, 27 lost rows: nine
 kinds of state, such as a queue of the standard library, a 2 MiB bitmap or a database named by the process id, each with a failed call and a restart, before an ordered stage and without one.
 
 Whether an object is a cache or a set of seen keys is undecidable. Which process has had which input is a fact that the engine has.

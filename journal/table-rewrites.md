@@ -55,7 +55,7 @@ before their outcomes exist.
 beside a bare copy of 167 s. That store, on 16 machines of 2 cores, was half as fast as the one above.
 The old code's first commit had 122 tasks for 96 slots, so it kept the store busy too. What remains in
 both is 9 to 17 s before the first copy, and 6 to 7 s in which the commit checks that each of 1,900
-files exists and writes its record. docs/scale.md has the timeline.
+files exists and writes its record. docs/internals/scale.md has the timeline.
 
 On one machine and 2 GB, the tasks' CPU time is about the same on 8 workers as on one for deletion
 (8.1 and 8.4 s), and higher for widening (10.7 and 6.9 s). The rest of the lost speedup is the command's

@@ -1,7 +1,7 @@
 # From the baseline to the roofline
 
 Figures here come from a 32-vCPU virtual machine whose other cores were busy. Current figures, from
-a quiet machine, are in `docs/benchmarks.md`.
+a quiet machine, are in `docs/internals/benchmarks.md`.
 
 ## Rooflines
 

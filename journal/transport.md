@@ -122,7 +122,7 @@ Each step, with 10 s of model time and all four workers on 8 cores of a busy mac
 | The planner chooses the batch (64d27c9) | 0.87, 0.85 | 0.87 |
 
 Threads gain now, because they take the GIL once per block and not once per record. Decrypting in place would save the
-buffer, but `cryptography` refuses overlapping buffers. [Scale](../docs/scale.md#cost-of-tls) has the whole benchmark.
+buffer, but `cryptography` refuses overlapping buffers. [Scale](../docs/internals/scale.md#cost-of-tls) has the whole benchmark.
 
 **Wrong guess: a task above 12 MiB gains nothing.** That was 64 rows, or 3.2 ms of this model, and each call loses about
 0.5 ms to wakeups and the GIL. 64d27c9 gave a stage that holds a resource and waits calls of at least 25 ms.

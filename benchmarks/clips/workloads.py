@@ -1,4 +1,4 @@
-"""The workloads. docs/benchmarks.md has their targets and results."""
+"""The workloads. docs/internals/benchmarks.md has their targets and results."""
 
 from dataclasses import replace
 

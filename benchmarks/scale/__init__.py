@@ -1,1 +1,1 @@
-"""Benchmarks on many machines. docs/scale.md describes the method and the commands."""
+"""Benchmarks on many machines. docs/internals/scale.md describes the method and the commands."""

@@ -1,1 +1,1 @@
-"""Incremental exports of a table to other formats. See docs/export.md."""
+"""Incremental exports of a table to other formats. See docs/reference/export.md."""

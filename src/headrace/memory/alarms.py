@@ -1,4 +1,4 @@
-"""Lets a stage's SIGALRM interrupt a blocking call. See journal/bug-alarm-restarts-read.md.
+"""Lets a stage's SIGALRM interrupt a blocking call. See journal/bugs/alarm-restarts-read.md.
 
 The gate adds SA_RESTART to every handler but that of `INTERRUPT_SIGNAL`. A thread sends that signal
 after an alarm, if the main thread is blocked in a call other than an allocation.

@@ -1,7 +1,7 @@
 """Detection of a local file that was replaced by one of the same size and modification time.
 
 The table stores each file's stamp: its inode and change time, which no write preserves. A new
-stamp is a change unless a stored digest equals that of the file. See journal/bug-replaced-file.md.
+stamp is a change unless a stored digest equals that of the file. See journal/bugs/replaced-file.md.
 """
 
 import hashlib

@@ -1,4 +1,4 @@
-"""The part of a sample's id that names its shard. See journal/bug-webdataset-ids.md.
+"""The part of a sample's id that names its shard. See journal/bugs/webdataset-ids.md.
 
 The rules here keep credentials out of ids, and stored ids depend on them. They do not decide
 whether two URLs name one shard: `shard_registry` does.

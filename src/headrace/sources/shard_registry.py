@@ -1,4 +1,4 @@
-"""Which of a table's samples belong to a listed HTTP shard. See journal/bug-webdataset-ids.md.
+"""Which of a table's samples belong to a listed HTTP shard. See journal/bugs/webdataset-ids.md.
 
 A query parameter may select a shard or authorize a request, and no response shows which. So the
 table records digests of each shard's parameters and content. Two URLs of one path name one shard

@@ -1,4 +1,4 @@
-"""The default ids of inputs whose URLs have credentials. See journal/bug-signed-ids.md."""
+"""The default ids of inputs whose URLs have credentials. See journal/bugs/signed-ids.md."""
 
 import threading
 from typing import TYPE_CHECKING

@@ -1,7 +1,7 @@
 """Which attempts at failed inputs may wait in place for a failed call, and for how long.
 
 A wait occupies an executor, so it is granted to one attempt, on evidence from that input. Controls
-and other inputs get none. See journal/bug-retry-waits.md.
+and other inputs get none. See journal/bugs/retry-waits.md.
 """
 
 from headrace.coordinator.attribution.held_inputs import FailureHistory, HeldInputs

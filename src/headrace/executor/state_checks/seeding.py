@@ -1,4 +1,4 @@
-"""The script's seeds and a stage's constructor. See journal/bug-global-seeds.md."""
+"""The script's seeds and a stage's constructor. See journal/bugs/global-seeds.md."""
 
 import pickle
 import random

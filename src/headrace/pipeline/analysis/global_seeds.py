@@ -1,4 +1,4 @@
-"""Which global generators the script has seeded. See journal/bug-global-seeds.md."""
+"""Which global generators the script has seeded. See journal/bugs/global-seeds.md."""
 
 import random
 import sys

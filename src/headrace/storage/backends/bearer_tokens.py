@@ -1,6 +1,6 @@
 """The OAuth token of a bucket's client, for the listings that `obstore` cannot parse.
 
-`obstore` has no call that returns it. See journal/bug-irregular-keys.md.
+`obstore` has no call that returns it. See journal/bugs/irregular-keys.md.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""Keeps a bucket's token from the target of a redirect. See journal/bug-redirected-tokens.md.
+"""Keeps a bucket's token from the target of a redirect. See journal/bugs/redirected-tokens.md.
 
 `obstore` and `deltalake` follow every redirect, with the S3 session token in its header and the
 Azure SAS token in `Referer`. A proxy that refuses all other origins makes them fail instead.

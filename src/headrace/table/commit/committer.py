@@ -1,4 +1,4 @@
-"""Commits the outcomes of one job. docs/table-format.md describes the protocol."""
+"""Commits the outcomes of one job. docs/reference/table-format.md describes the protocol."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor

@@ -1,4 +1,4 @@
-"""The exclusive right to commit to a table. docs/table-format.md describes the protocol.
+"""The exclusive right to commit to a table. docs/reference/table-format.md describes the protocol.
 
 Modules that import pyarrow are imported on first use, which a job that only appends never reaches.
 """

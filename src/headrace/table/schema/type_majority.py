@@ -1,6 +1,7 @@
 """Decide between a column's stored type and a conflicting one, by the inputs that have each.
 
-Otherwise the input that happened to be committed first would decide. See docs/column-types.md.
+Otherwise the input that happened to be committed first would decide.
+See docs/reference/column-types.md.
 """
 
 from collections.abc import Callable, Iterable, Iterator

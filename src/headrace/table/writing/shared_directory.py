@@ -2,7 +2,7 @@
 
 A worker without the shared mount has no directory at that path, or one of its own. So no worker
 creates the directory. The first puts a marker with a random name in it, and records that name in
-the table. Every worker must then find the marker. See journal/bug-store-files-mount.md.
+the table. Every worker must then find the marker. See journal/bugs/store-files-mount.md.
 """
 
 import hashlib

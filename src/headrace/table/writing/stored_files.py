@@ -3,7 +3,7 @@
 An object is `ROOT/OWNER/INPUT/SHA256.ext`. OWNER is random, and belongs to one table at one URI.
 INPUT is a digest of the input's id. After a vacuum has erased objects, a generation precedes the
 last part, so that no later job finds an object that this vacuum may still delete.
-See journal/bug-stored-files-remain.md.
+See journal/bugs/stored-files-remain.md.
 """
 
 import hashlib
