@@ -14,7 +14,7 @@ def build_input_record(position: int) -> InputRecord:
 
 
 def get_input_position(segment: Segment) -> int:
-    """Return whose rows `segment` has. A control's `position` is that of its suspect."""
+    """Return whose rows `segment` has. A canary's `position` is that of its suspect."""
     return int(segment.input_id.removeprefix("input"))
 
 

@@ -40,7 +40,7 @@ class WriteExecutor(Executor):
                 self.status.begin_step(0)
                 yield self.clock.draw_latency(_TASK_S)
                 for segment in message.segments:
-                    self._add_segment(segment, is_replay=segment.attempt_id in message.control_ids)
+                    self._add_segment(segment, is_replay=segment.attempt_id in message.canary_ids)
                 self.finish_task(message)
             case protocol.DiscardAttempts(attempt_ids):
                 for attempt_id in attempt_ids:

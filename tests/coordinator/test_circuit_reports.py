@@ -16,7 +16,7 @@ def test_stage_with_recent_successes_is_not_reported_as_down(success_age_s, expe
     assert sum(event.kind == "circuit_open" for event in events) == expected_count
 
 
-def test_waiting_job_has_a_message_from_the_first_failed_control():
+def test_waiting_job_has_a_message_from_the_first_failed_canary():
     cluster = start_cluster(10_000, "a")
     cluster.request_lease("a", 5000)
     for position in list(cluster.held["a"])[::100]:

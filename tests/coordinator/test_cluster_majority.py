@@ -44,7 +44,7 @@ class VotingCluster(CoordinatorHarness):
         has_record &= build_observation is not None
         self.recorded = [replace(build_observation("old"), job_id="earlier")] if has_record else []
         self.accepted, self.verdicts, self.admitted_ids = [], [], set()
-        self.moved_ids, self.passes_controls = set(), False
+        self.moved_ids, self.passes_canaries = set(), False
         for worker_id in values:
             self.connect_worker(worker_id)
 
@@ -97,9 +97,9 @@ class VotingCluster(CoordinatorHarness):
             self.send_message(worker_id, report)
         elif isinstance(message, control.UpdateObservations):
             self.accepted += [replace(item, job_id="") for item in message.accepted]
-        elif isinstance(message, control.StartControls):
+        elif isinstance(message, control.StartCanaries):
             results = dict.fromkeys(message.positions, OutputFiles("", (value,)))
-            self.send_message(worker_id, control.ReportControls(RUN_ID, message.group_id, results))
+            self.send_message(worker_id, control.ReportCanaries(RUN_ID, message.group_id, results))
         elif isinstance(message, control.AdmitWorker):
             if not message.admission.unchecked_indexes:
                 self.admitted_ids.add(worker_id)

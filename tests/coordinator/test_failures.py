@@ -157,7 +157,7 @@ def test_killed_executors_count_only_in_isolation():
         cluster.report_failure("a", 1, kind="killed", error_type="ExecutorKilled")
         kill_count += 1
     entry = cluster.table.errors[1]
-    # The fifth kill, which is the second in isolation, is the first that needs a control.
+    # The fifth kill, which is the second in isolation, is the first that needs a canary.
     assert (entry.error_type, entry.attempt_count, kill_count) == ("ExecutorKilled", 6, 10)
 
 
@@ -394,19 +394,19 @@ def test_two_copies_that_fail_on_the_same_peer_get_one_entry():
     assert list(cluster.table.errors) == [1]
 
 
-def test_suspended_worker_resumes_although_the_worker_that_runs_the_controls_is_lost():
+def test_suspended_worker_resumes_although_the_worker_that_runs_the_canaries_is_lost():
     cluster = start_cluster(1000, "ab")
-    cluster.passes_controls = False
+    cluster.passes_canaries = False
     cluster.report_bundle("b", cluster.request_lease("b", 1))
     cluster.request_lease("a", URGENT_FAILURE_COUNT)
     cluster.fail_held_inputs("a")
-    request = cluster.controls["a"].pop()
+    request = cluster.canaries["a"].pop()
     results = dict.fromkeys(request.positions, replace(FAILURE, worker_id="a"))
-    cluster.send_message("a", control.ReportControls(RUN_ID, request.group_id, results))
+    cluster.send_message("a", control.ReportCanaries(RUN_ID, request.group_id, results))
     cluster.advance_time(0.2)
-    assert cluster.controls["b"] and cluster.request_lease("a", 1) == []
+    assert cluster.canaries["b"] and cluster.request_lease("a", 1) == []
 
-    cluster.passes_controls = True
+    cluster.passes_canaries = True
     cluster.disconnect_worker("b")
     cluster.advance_time(0.1)
     cluster.report_bundle("a", cluster.held["a"])
@@ -421,10 +421,10 @@ def test_entries_do_not_wait_for_a_third_attempt_at_a_hanging_input():
         cluster.request_lease("a", 2)
     cluster.send_heartbeat("a", stalled_positions=(1,))
     timeout = {"kind": "timeout", "error_type": "TimeoutError"}
-    cluster.passes_controls = False
+    cluster.passes_canaries = False
     cluster.report_failure("a", 2, kind="crash", row_key=None)
     cluster.report_failure("a", 1, **timeout)
-    cluster.passes_controls = True
+    cluster.passes_canaries = True
     cluster.advance_time(MIN_OUTAGE_TIMEOUT_S + 1)  # The copy started this much later.
     while holder_ids := [key for key in "abc" if 2 in cluster.held[key]]:
         cluster.report_failure(holder_ids[0], 2, kind="crash")

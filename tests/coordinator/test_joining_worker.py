@@ -20,7 +20,7 @@ class Cluster(CoordinatorHarness):
         super().__init__(100)
         self.results, self.verdicts = results, []
         self.table.outputs.update(SAMPLE)
-        self.needs_replay, self.passes_controls = True, False
+        self.needs_replay, self.passes_canaries = True, False
         for worker_id in results:
             self.connect_worker(worker_id)
         self.submit_job()
@@ -29,10 +29,10 @@ class Cluster(CoordinatorHarness):
     def run_workers(self, duration_s):
         for _ in range(2 * duration_s):
             self.advance_time(0.5, 0.5)
-            while worker_id := next((key for key in self.controls if self.controls[key]), None):
-                request = self.controls[worker_id].pop(0)
+            while worker_id := next((key for key in self.canaries if self.canaries[key]), None):
+                request = self.canaries[worker_id].pop(0)
                 results = dict.fromkeys(request.positions, self.results[worker_id])
-                report = control.ReportControls(RUN_ID, request.group_id, results)
+                report = control.ReportCanaries(RUN_ID, request.group_id, results)
                 self.send_message(worker_id, report)
 
     def is_admitted(self, worker_id):

@@ -16,7 +16,7 @@ SLOW_INPUT_S = OUTAGE_TIMEOUT_S + 60
 
 def run_worker(worker, duration_s):
     cluster = worker.cluster
-    cluster.passes_controls = False
+    cluster.passes_canaries = False
     end_s = cluster.time_s + duration_s
     while cluster.time_s < end_s and not cluster.get_status().has_ended:
         worker.run_step()
@@ -45,7 +45,7 @@ def test_time_without_a_worker_does_not_count(outage_end_s):
 
 
 class SlowWorker(FakeWorker):
-    """Input 0 takes `duration_s`, also as a control, and emits `row_rate` rows per second."""
+    """Input 0 takes `duration_s`, also as a canary, and emits `row_rate` rows per second."""
 
     def __init__(self, cluster, duration_s, row_rate):
         super().__init__(cluster, "a", lambda _, position, __: "ValueError" if position else None)
@@ -53,7 +53,7 @@ class SlowWorker(FakeWorker):
         self.end_s = duration_s
 
     def run_step(self):
-        cluster, held, requests = self.cluster, self.cluster.held["a"], self.cluster.controls["a"]
+        cluster, held, requests = self.cluster, self.cluster.held["a"], self.cluster.canaries["a"]
         cluster.request_lease("a", 100)
         for position in list(held):
             if position:
@@ -65,12 +65,12 @@ class SlowWorker(FakeWorker):
             if 0 in held:
                 self.run_input(0)
             elif requests:
-                self.run_controls(requests.pop(0))
+                self.run_canaries(requests.pop(0))
         reports = [StageReport(StageCounters(output_rows=self.success_count), 8) for _ in STAGES]
         cluster.send_heartbeat("a", stages=reports)
 
 
-def test_first_output_and_its_control_may_take_longer_than_the_timeout():
+def test_first_output_and_its_canary_may_take_longer_than_the_timeout():
     cluster = start_cluster(41, "a")
 
     run_worker(SlowWorker(cluster, SLOW_INPUT_S, row_rate=1), 10 * SLOW_INPUT_S)

@@ -17,7 +17,7 @@ def cluster():
     """A job whose worker "a" holds the positions 2 to 5, while its sample is still running."""
     cluster = CoordinatorHarness(6)
     cluster.table.outputs.update(SAMPLE)
-    cluster.needs_replay, cluster.passes_controls = True, False
+    cluster.needs_replay, cluster.passes_canaries = True, False
     for worker_id in "ab":
         cluster.connect_worker(worker_id)
     cluster.submit_job()
@@ -52,14 +52,14 @@ def test_job_that_stops_during_its_replay_commits_nothing(cluster):
 
 
 def test_new_coordinator_asks_the_same_worker_for_the_same_replay(cluster):
-    [(worker_id, [request])] = [item for item in cluster.controls.items() if item[1]]
+    [(worker_id, [request])] = [item for item in cluster.canaries.items() if item[1]]
     cluster.restart_coordinator()
     for key in "ba":
         cluster.connect_worker(key, RUN_ID)
     cluster.send_event(events.SampleSelected, RUN_ID, SAMPLE)
 
     cluster.advance_time(2)
-    [repeated] = cluster.controls[worker_id]
+    [repeated] = cluster.canaries[worker_id]
     finish_sample(cluster, worker_id)
     cluster.report_bundle("a", [2, 3, 4, 5])
 
@@ -69,17 +69,17 @@ def test_new_coordinator_asks_the_same_worker_for_the_same_replay(cluster):
 
 
 def finish_sample(cluster, worker_id):
-    [request] = cluster.controls.pop(worker_id)
+    [request] = cluster.canaries.pop(worker_id)
     results = dict.fromkeys(request.positions, OutputFiles(None, ()))
-    cluster.send_message(worker_id, control.ReportControls(RUN_ID, request.group_id, results))
+    cluster.send_message(worker_id, control.ReportCanaries(RUN_ID, request.group_id, results))
 
 
 def lose_sample(cluster):
     for worker_id in "ab":
-        for request in cluster.controls.pop(worker_id, []):
+        for request in cluster.canaries.pop(worker_id, []):
             results = dict.fromkeys(request.positions, "lost")
             cluster.send_message(
-                worker_id, control.ReportControls(RUN_ID, request.group_id, results)
+                worker_id, control.ReportCanaries(RUN_ID, request.group_id, results)
             )
 
 
@@ -95,13 +95,13 @@ def test_job_whose_sample_is_always_lost_fails_and_commits_nothing(cluster):
 
 def test_sample_that_one_worker_never_finishes_goes_to_another(cluster):
     cluster.report_bundle("a", [2, 3, 4, 5])
-    [idle_id] = [key for key in "ab" if not cluster.controls.get(key)]
+    [idle_id] = [key for key in "ab" if not cluster.canaries.get(key)]
 
     for _ in range(40):
         for worker_id in "ab":
             cluster.send_heartbeat(worker_id)
         cluster.advance_time(0.5)
 
-    assert [request.positions for request in cluster.controls[idle_id]] == [BitMap(SAMPLE)]
+    assert [request.positions for request in cluster.canaries[idle_id]] == [BitMap(SAMPLE)]
     finish_sample(cluster, idle_id)
     assert cluster.get_status().state == "succeeded"

@@ -1,4 +1,4 @@
-"""Controls tell an invalid input from a stage that is down, throttled or broken on one worker."""
+"""Canaries tell an invalid input from a stage that is down, throttled or broken on one worker."""
 
 import random
 import re
@@ -51,22 +51,22 @@ class FakeWorker:
         else:
             self.cluster.report_bundle(self.worker_id, [position])
 
-    def run_controls(self, request):
+    def run_canaries(self, request):
         results = {
             position: Failure(**fields) if (fields := self.call_stage(position)) else "done"
             for position in request.positions
         }
-        report = control.ReportControls(RUN_ID, request.group_id, results)
+        report = control.ReportCanaries(RUN_ID, request.group_id, results)
         self.cluster.send_message(self.worker_id, report)
 
     def run_step(self):
         cluster, held = self.cluster, self.cluster.held[self.worker_id]
         cluster.request_lease(self.worker_id, 2 * CALLS_PER_STEP, len(held))
         end_count = self.call_count + CALLS_PER_STEP
-        requests = cluster.controls[self.worker_id]
+        requests = cluster.canaries[self.worker_id]
         while (held or requests) and self.call_count < end_count:
             if requests:
-                self.run_controls(requests.pop(0))
+                self.run_canaries(requests.pop(0))
             elif revocations := cluster.take_messages(self.worker_id, control.RevokeInputs):
                 cluster.return_inputs(self.worker_id, list(held)[-revocations[-1].count :])
             else:
@@ -78,7 +78,7 @@ class FakeWorker:
 def run_job(get_error, worker_ids="a", cluster=None, on_step=None, **job_options):
     """Return the cluster after the job has ended, and the number of calls."""
     cluster = cluster or start_cluster(INPUT_COUNT, worker_ids, **job_options)
-    cluster.passes_controls = False
+    cluster.passes_canaries = False
     workers = [FakeWorker(cluster, worker_id, get_error) for worker_id in worker_ids]
     while not cluster.get_status().has_ended:
         assert cluster.time_s < 2 * OUTAGE_TIMEOUT_S
@@ -187,7 +187,7 @@ def resubmit_after_outputs(output_count, **job_options):
 @pytest.mark.parametrize(
     ("existing_position", "max_error_rate"), [(500, None), (None, 1)], ids=["one_left", "accepted"]
 )
-def test_invalid_input_gets_an_entry_although_the_sources_of_controls_are_gone(
+def test_invalid_input_gets_an_entry_although_the_sources_of_canaries_are_gone(
     error_type, existing_position, max_error_rate
 ):
     cluster = resubmit_after_outputs(999, max_error_rate=max_error_rate)
@@ -201,7 +201,7 @@ def test_invalid_input_gets_an_entry_although_the_sources_of_controls_are_gone(
 
 @pytest.mark.parametrize("error_type", ["ValueError", "OSError"])
 @pytest.mark.parametrize("output_count", [995, 999])
-def test_job_stops_without_entries_if_no_control_reaches_the_stage(error_type, output_count):
+def test_job_stops_without_entries_if_no_canary_reaches_the_stage(error_type, output_count):
     cluster = resubmit_after_outputs(output_count)
 
     run_job(
@@ -215,16 +215,16 @@ def test_job_stops_without_entries_if_no_control_reaches_the_stage(error_type, o
 
 
 def test_outage_behind_a_selective_filter_creates_no_entry_in_a_later_job(monkeypatch):
-    def run_controls(worker, request):
+    def run_canaries(worker, request):
         results = dict.fromkeys(request.positions, "empty")
         for position in request.positions:
             if position % 300 == 1:
                 fields = worker.call_stage(position)
                 results[position] = Failure(**fields) if fields else "done"
-        report = control.ReportControls(RUN_ID, request.group_id, results)
+        report = control.ReportCanaries(RUN_ID, request.group_id, results)
         worker.cluster.send_message(worker.worker_id, report)
 
-    monkeypatch.setattr(FakeWorker, "run_controls", run_controls)
+    monkeypatch.setattr(FakeWorker, "run_canaries", run_canaries)
     stages = [replace(STAGES[0], kind="filter"), *STAGES[1:]]
     cluster = resubmit_after_outputs(990, stages=stages)
 
@@ -321,7 +321,7 @@ def test_job_without_a_valid_input_can_record_all_errors(error_type, max_error_r
     assert call_count < 2.1 * INPUT_COUNT
 
 
-def test_incremental_run_takes_its_controls_from_committed_inputs():
+def test_incremental_run_takes_its_canaries_from_committed_inputs():
     cluster = start_cluster(INPUT_COUNT, "")
     cluster.table.outputs.add_range(0, 988)
     cluster.resubmit_job()
@@ -450,7 +450,7 @@ def test_invalid_inputs_that_use_up_each_window_of_a_quota_starve_no_valid_input
 
 def test_status_names_the_exclusion_while_only_excluded_workers_remain():
     cluster = start_cluster(INPUT_COUNT, "ab")
-    cluster.passes_controls = False
+    cluster.passes_canaries = False
     workers = [
         FakeWorker(cluster, "a", lambda *_: "KeyError"),
         FakeWorker(cluster, "b", lambda *_: None),
@@ -490,10 +490,10 @@ def test_failure_without_network_use_must_outlast_a_short_outage(
     assert_entries(cluster, expected_positions)
 
 
-def test_controls_are_routed_to_a_worker_without_the_first_stage():
+def test_canaries_are_routed_to_a_worker_without_the_first_stage():
     cluster = start_cluster(3, "a")
     cluster.connect_worker("model", stage_names=["embed"])
-    cluster.passes_controls = False
+    cluster.passes_canaries = False
     cluster.report_bundle("a", cluster.request_lease("a", 2))
     failure = {"stage": "embed", "worker_id": "model", "success_age_s": None}
     refusal = Failure(error_type="ValueError", message="", **failure)
@@ -503,10 +503,10 @@ def test_controls_are_routed_to_a_worker_without_the_first_stage():
         cluster.request_lease("a", 1)
         for position in cluster.held["a"].copy():
             cluster.report_failure("a", position, **failure)
-        for request in cluster.controls.pop("a", ()):
+        for request in cluster.canaries.pop("a", ()):
             result = refusal if request.options.hosts[2].worker_id == "model" else "done"
             results = dict.fromkeys(request.positions, result)
-            cluster.send_message("a", control.ReportControls(RUN_ID, request.group_id, results))
+            cluster.send_message("a", control.ReportCanaries(RUN_ID, request.group_id, results))
         cluster.advance_time(STEP_S)
 
     assert cluster.table.errors == {}
@@ -537,19 +537,19 @@ def test_job_fails_at_once_if_the_worker_that_was_expected_back_has_the_fault_to
     assert cluster.get_status().state == "failed"
 
 
-def test_controls_bypass_an_earlier_stage_that_is_broken_on_the_checked_worker():
+def test_canaries_bypass_an_earlier_stage_that_is_broken_on_the_checked_worker():
     cluster = start_cluster(10, ["broken", "healthy"])
-    cluster.passes_controls = False
+    cluster.passes_canaries = False
     cluster.report_bundle("broken", cluster.request_lease("broken", 2))
     position, *_ = cluster.request_lease("broken", 1)
     cluster.report_failure("broken", position, stage="embed", success_age_s=0.0)
-    [request] = cluster.controls.pop("broken")
+    [request] = cluster.canaries.pop("broken")
     failure = Failure(stage="decode", error_type="ValueError", message="", worker_id="broken")
 
     results = dict.fromkeys(request.positions, failure)
-    cluster.send_message("broken", control.ReportControls(RUN_ID, request.group_id, results))
+    cluster.send_message("broken", control.ReportCanaries(RUN_ID, request.group_id, results))
 
-    [request] = cluster.controls.pop("healthy")
+    [request] = cluster.canaries.pop("healthy")
     host_ids = {index: peer.worker_id for index, peer in request.options.hosts.items()}
     assert host_ids == {0: "healthy", 1: "healthy", 2: "broken"}
 
@@ -558,7 +558,7 @@ def test_controls_bypass_an_earlier_stage_that_is_broken_on_the_checked_worker()
 def test_broken_lease_holder_is_compared_with_a_worker_without_the_first_stage(success_age_s):
     cluster = start_cluster(10, ["broken"])
     cluster.connect_worker("model", stage_names=["embed"])
-    cluster.passes_controls = False
+    cluster.passes_canaries = False
     cluster.report_bundle("broken", cluster.request_lease("broken", 2))
     failure = {"stage": "embed", "worker_id": "broken", "success_age_s": success_age_s}
     refusal = Failure(error_type="ValueError", message="", **failure)
@@ -568,11 +568,11 @@ def test_broken_lease_holder_is_compared_with_a_worker_without_the_first_stage(s
         cluster.request_lease("broken", 10)
         for position in cluster.held["broken"].copy():
             cluster.report_failure("broken", position, **failure)
-        for request in cluster.controls.pop("broken", []):
+        for request in cluster.canaries.pop("broken", []):
             is_healthy = request.options.hosts[2].worker_id == "model"
             results = dict.fromkeys(request.positions, "done" if is_healthy else refusal)
             cluster.send_message(
-                "broken", control.ReportControls(RUN_ID, request.group_id, results)
+                "broken", control.ReportCanaries(RUN_ID, request.group_id, results)
             )
         cluster.advance_time(0.5)
 

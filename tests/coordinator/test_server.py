@@ -95,12 +95,12 @@ async def join_run(address, run_id=None, positions=()):
 
 async def lease_inputs(worker, start, count):
     worker.connection.send(control.RequestLease(start.run_id, count, 0))
-    message_type = control.GrantLease | control.StartControls
-    while isinstance(message := await worker.receive_message(message_type), control.StartControls):
+    message_type = control.GrantLease | control.StartCanaries
+    while isinstance(message := await worker.receive_message(message_type), control.StartCanaries):
         await worker.receive_message(control.GrantLease)  # It holds the inputs of a replay.
         failure = Failure(stage="decode", error_type="FileNotFoundError", message="")
         results = dict.fromkeys(message.positions, failure)
-        worker.connection.send(control.ReportControls(start.run_id, message.group_id, results))
+        worker.connection.send(control.ReportCanaries(start.run_id, message.group_id, results))
     return message.inputs
 
 

@@ -1,4 +1,4 @@
-"""Which workers run controls, if a stage fails for every row on some of them."""
+"""Which workers run canaries, if a stage fails for every row on some of them."""
 
 from collections import Counter
 
@@ -12,13 +12,13 @@ class BrokenCluster:
 
     def __init__(self, broken_ids, invalid_positions=()):
         self.harness = start_cluster(1000, ["healthy", *broken_ids])
-        self.harness.passes_controls = False
+        self.harness.passes_canaries = False
         self.harness.report_bundle("healthy", self.harness.request_lease("healthy", 10))
         self.check_counts = Counter()
         self._broken_ids, self._invalid_positions = broken_ids, invalid_positions
 
     def run_step(self, requesting_ids):
-        """Lease an input to each of `requesting_ids`, and report all inputs and controls."""
+        """Lease an input to each of `requesting_ids`, and report all inputs and canaries."""
         harness = self.harness
         for worker_id in ["healthy", *self._broken_ids]:
             if worker_id in requesting_ids:
@@ -32,19 +32,19 @@ class BrokenCluster:
                     harness.report_failure(worker_id, position, worker_id=worker_id)
                 else:
                     harness.report_bundle(worker_id, [position])
-            self._report_controls(worker_id)
+            self._report_canaries(worker_id)
         harness.advance_time(0.1, step_s=0.1)
 
     def count_exclusions(self):
         return self.harness.get_status().event_counts.get("worker_excluded", 0)
 
-    def _report_controls(self, worker_id):
+    def _report_canaries(self, worker_id):
         failure = Failure(stage="decode", error_type="ValueError", message="", worker_id=worker_id)
-        for request in self.harness.controls.pop(worker_id, []):
+        for request in self.harness.canaries.pop(worker_id, []):
             self.check_counts[worker_id] += 1
             result = failure if worker_id in self._broken_ids else "done"
             results = dict.fromkeys(request.positions, result)
-            report = control.ReportControls(RUN_ID, request.group_id, results)
+            report = control.ReportCanaries(RUN_ID, request.group_id, results)
             self.harness.send_message(worker_id, report)
 
 

@@ -132,7 +132,7 @@ def test_invalid_row_at_a_varying_index_is_recognized_in_each_attempt(run_pipeli
     assert errors["10"]["attempt_count"] < 20
 
 
-def test_controls_of_a_decoder_do_not_reach_the_model(run_pipeline, tmp_path):
+def test_canaries_of_a_decoder_do_not_reach_the_model(run_pipeline, tmp_path):
     path = tmp_path / "rows"
 
     def decode(row):

@@ -1,4 +1,4 @@
-"""Short controls pass through a quota or a partial hang that long, valid inputs keep meeting."""
+"""Short canaries pass through a quota or a partial hang that long, valid inputs keep meeting."""
 
 import fcntl
 import socket

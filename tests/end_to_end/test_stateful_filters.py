@@ -1,4 +1,4 @@
-"""A stage that remembers rows loses none to a repeated call, a repeated input or a control."""
+"""A stage that remembers rows loses none to a repeated call, a repeated input or a canary."""
 
 import contextlib
 

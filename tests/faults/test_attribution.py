@@ -88,7 +88,7 @@ def test_every_input_failing_stops_the_job_resumably(cluster):
 
 
 @pytest.mark.slow
-def test_few_valid_inputs_are_controls_for_all_others(cluster):
+def test_few_valid_inputs_are_canaries_for_all_others(cluster):
     cluster.row_counts[:] = [5] * 3 + [None] * (len(cluster.row_counts) - 3)
     cluster.add_worker().set_row_delay(FINAL_ROW_DELAY_S)
     cluster.submit_job()

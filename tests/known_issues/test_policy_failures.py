@@ -96,8 +96,8 @@ def test_input_gets_no_entry_before_it_has_failed_on_the_larger_worker():
     assert cluster.table.errors == {}
 
 
-@expect_failure("an error without a socket or OSError gets no delay while controls skip its call")
-def test_short_outage_of_a_call_that_all_controls_skip_creates_no_entry():
+@expect_failure("an error without a socket or OSError gets no delay while canaries skip its call")
+def test_short_outage_of_a_call_that_all_canaries_skip_creates_no_entry():
     cluster = start_cluster(8, "a")
     cluster.report_bundle("a", cluster.request_lease("a", 4))
 

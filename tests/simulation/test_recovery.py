@@ -104,10 +104,10 @@ def test_draining_model_worker_does_not_end_the_attempt_of_its_peer():
     assert script.finish_job() == 1
 
 
-def test_random_refusals_of_the_only_control_create_no_error_entry():
+def test_random_refusals_of_the_only_canary_create_no_error_entry():
     run_seed(10043172)  # It asserts that no valid input is rejected.
 
 
 @pytest.mark.slow
-def test_random_refusals_reject_no_input_if_all_controls_are_empty():
+def test_random_refusals_reject_no_input_if_all_canaries_are_empty():
     run_seed(32004865)  # It asserts that no valid input is rejected.

@@ -119,8 +119,8 @@ def test_input_whose_rows_fill_several_stages_is_not_preempted_endlessly():
     [
         pytest.param(8023407, id="paused_input_holds_an_earlier_ordered_stage"),
         pytest.param(8078128, id="writer_reports_to_a_deposed_coordinator"),
-        pytest.param(8084101, id="input_breaks_an_executor_that_gets_no_controls"),
-        pytest.param(8089179, id="quota_while_all_controls_are_empty"),
+        pytest.param(8084101, id="input_breaks_an_executor_that_gets_no_canaries"),
+        pytest.param(8089179, id="quota_while_all_canaries_are_empty"),
     ],
 )
 def test_rare_schedule_finishes(seed):

@@ -95,11 +95,11 @@ class CoordinatorHarness:
         self.held = defaultdict(BitMap)
         # Those whose attempt has `AttemptOptions.hosts`.
         self._routed = defaultdict(BitMap)
-        # Each worker's unanswered `StartControls`. They pass at once, unless the test runs them.
-        self.controls = defaultdict(list)
-        self.passes_controls = True
+        # Each worker's unanswered `StartCanaries`. They pass at once, unless the test runs them.
+        self.canaries = defaultdict(list)
+        self.passes_canaries = True
         self.specs = {}
-        self._control_positions = BitMap()
+        self._canary_positions = BitMap()
         self._sequence_numbers = itertools.count()
         self.restart_coordinator()
 
@@ -108,7 +108,7 @@ class CoordinatorHarness:
         self.connection_ids = {"client": -1}
         self._names = {-1: "client"}
         self._paused_commands = []
-        self.controls.clear()
+        self.canaries.clear()
 
     def resubmit_job(self, **options):
         """Start a new job on the same table, with worker "a"."""
@@ -122,11 +122,11 @@ class CoordinatorHarness:
     def send_event(self, event_type, *arguments):
         self._execute_commands(self.machine.handle_event(event_type(self.time_s, *arguments)))
         self.machine.check_invariants()
-        for name, requests in list(self.controls.items()) if self.passes_controls else ():
+        for name, requests in list(self.canaries.items()) if self.passes_canaries else ():
             while requests:
                 request = requests.pop(0)
                 results = dict.fromkeys(request.positions, "done")
-                self.send_message(name, control.ReportControls(RUN_ID, request.group_id, results))
+                self.send_message(name, control.ReportCanaries(RUN_ID, request.group_id, results))
 
     def send_message(self, name, message):
         self.send_event(events.MessageReceived, self.connection_ids[name], message)
@@ -159,7 +159,7 @@ class CoordinatorHarness:
         self.send_message(worker_id, control.Register(spec, run_id, self.held[worker_id].copy()))
 
     def disconnect_worker(self, worker_id):
-        self.controls[worker_id].clear()
+        self.canaries[worker_id].clear()
         self.send_event(events.ConnectionClosed, self.connection_ids.pop(worker_id))
 
     def request_lease(self, worker_id, count, unstarted_count=0):
@@ -226,15 +226,15 @@ class CoordinatorHarness:
                 elif isinstance(message, control.ExpediteInputs):
                     if message.options and message.options.hosts:
                         self._routed[name] |= message.positions
-                elif isinstance(message, control.StartControls):
-                    self.controls[name].append(message)
-                    self._control_positions = message.positions
+                elif isinstance(message, control.StartCanaries):
+                    self.canaries[name].append(message)
+                    self._canary_positions = message.positions
                 elif isinstance(message, control.StopRun):
-                    self.controls[name].clear()
+                    self.canaries[name].clear()
                     self.held[name].clear()
-            case commands.SendLease(_, _, positions) if self._control_positions:
-                assert positions == self._control_positions
-                self._control_positions = BitMap()
+            case commands.SendLease(_, _, positions) if self._canary_positions:
+                assert positions == self._canary_positions
+                self._canary_positions = BitMap()
             case commands.SendLease(connection_id, _, positions):
                 assert positions and not positions.intersect(self.held[self._names[connection_id]])
                 self.held[self._names[connection_id]] |= positions

@@ -14,7 +14,7 @@ def run_fresh_replay(worker, position):
     """Return the id of the executor that has run the input at `position`."""
     task_count = len(worker.list_messages(RunTask))
     options = control.AttemptOptions(renewed_worker_ids=("own",))
-    request = control.StartControls("run", position, BitMap([position]), "fresh_replay", options)
+    request = control.StartCanaries("run", position, BitMap([position]), "fresh_replay", options)
     worker.send_event(request)
     worker.send_event(control.GrantLease("run", [InputRecord(position, "input", "", b"")]))
     worker.advance_time(1)

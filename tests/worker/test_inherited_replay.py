@@ -13,7 +13,7 @@ from tests.support.worker_driver import WorkerDriver
 
 
 def request_replay(worker, group_id):
-    worker.send_event(control.StartControls("run", group_id, BitMap([7]), "replay"))
+    worker.send_event(control.StartCanaries("run", group_id, BitMap([7]), "replay"))
     worker.send_event(control.GrantLease("run", [InputRecord(7, "input", "", b"")]))
 
 
@@ -41,7 +41,7 @@ def test_replay_runs_once_for_two_coordinators(is_finished):
     if not is_finished:
         finish_replay(worker)
 
-    expected_report = control.ReportControls("run", 2, {7: OutputFiles(None, ())})
-    assert worker.list_messages(control.ReportControls) == [expected_report]
+    expected_report = control.ReportCanaries("run", 2, {7: OutputFiles(None, ())})
+    assert worker.list_messages(control.ReportCanaries) == [expected_report]
     assert not worker.state.has_attempts
     assert not worker.list_messages(control.ReportBundle)

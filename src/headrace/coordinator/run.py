@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.agreement import Agreement
-from headrace.coordinator.attribution.controls import ControlLeases
+from headrace.coordinator.attribution.canaries import CanaryLeases
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
 from headrace.coordinator.attribution.hosts import ExpectedWorkers, StageHosts
 from headrace.coordinator.attribution.oversize import OversizeRetries
@@ -97,7 +97,7 @@ class Run:
         self._partitions = PartitionMonitor(
             self._membership, self.scheduler, self._limits, self._pairing, job
         )
-        self._controls = ControlLeases(self.scheduler, snapshot.outputs)
+        self._canaries = CanaryLeases(self.scheduler, snapshot.outputs)
         self._hosts = StageHosts(self._membership, self._limits, self.scheduler)
         if job.is_recovered:
             self._hosts.expect_reconnections(time_s)
@@ -108,14 +108,14 @@ class Run:
             self.scheduler,
             job.history,
             self._hosts,
-            self._controls.outputs,
+            self._canaries.outputs,
         )
         round_context = RoundContext(
             has_spare_worker=job.has_spare_worker,
             hosts=self._hosts,
             leases=self.leases,
             scheduler=self.scheduler,
-            controls=self._controls,
+            canaries=self._canaries,
             history=job.history,
             stages=spec.stages,
             earlier_errors=snapshot.errors,
@@ -168,7 +168,7 @@ class Run:
             snapshot.input_count,
             self._hosts,
             routes,
-            self._controls,
+            self._canaries,
             outbox,
             self.agreement,
             time_s,
@@ -302,8 +302,8 @@ class Run:
                 return  # Only the history records them.
             case control.ReportFailures():
                 self._outcomes.handle_failures(worker_id, message.inputs, time_s)
-            case control.ReportControls():
-                self._handle_controls(worker_id, message, time_s)
+            case control.ReportCanaries():
+                self._handle_canaries(worker_id, message, time_s)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
             case control.ReportObservations():
@@ -517,10 +517,10 @@ class Run:
             spec, fault = self._membership.workers[pair[0]], f"it cannot reach worker {pair[1]}"
             self._exclude_worker(spec, fault, time_s, is_temporary=True)
 
-    def _handle_controls(
-        self, worker_id: str, report: control.ReportControls, time_s: float
+    def _handle_canaries(
+        self, worker_id: str, report: control.ReportCanaries, time_s: float
     ) -> None:
-        self._controls.handle_report(worker_id, report, time_s)
+        self._canaries.handle_report(worker_id, report, time_s)
         self._pairing.set_transient_errors(self._failures.list_transient_errors())
         self._exclude_faulty_workers(time_s)
 
@@ -563,7 +563,7 @@ class Run:
         self.rewrites.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
-        self._controls.remove_worker(worker_id, time_s)
+        self._canaries.remove_worker(worker_id, time_s)
 
     def _admit_worker(self, worker_id: str, admission: control.Admission) -> None:
         self._outbox.send_message(worker_id, control.AdmitWorker(self.run_id, admission))

@@ -177,8 +177,8 @@ class WorkerState:
                 self._drain.start_draining(event.grace_s)
             case control.ExpediteInputs():
                 self._lease_buffer.expedite_inputs(event)
-            case control.StartControls():
-                self._lease_buffer.controls.expect_controls(event)
+            case control.StartCanaries():
+                self._lease_buffer.canaries.expect_canaries(event)
             case control.StartRun():
                 self._context.confirm_run(event)
                 for pool in self._pools:

@@ -1,4 +1,4 @@
-"""The circuit breaker of one stage: when and where it has worked, and where controls fail."""
+"""The circuit breaker of one stage: when and where it has worked, and where canaries fail."""
 
 import math
 from collections import defaultdict
@@ -6,9 +6,9 @@ from typing import Literal, NamedTuple
 
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 
-# closed:    controls pass, so failures count against their inputs.
+# closed:    canaries pass, so failures count against their inputs.
 # half_open: only some calls succeed. Inputs run, and an entry needs more failures.
-# open:      no control passes. Failed inputs are held, and their workers get no others.
+# open:      no canary passes. Failed inputs are held, and their workers get no others.
 CircuitState = Literal["closed", "half_open", "open"]
 
 # While the circuit is open, checks are spaced by this share of the outage so far, within bounds.
@@ -33,7 +33,7 @@ class CircuitBreaker:
         self.success_times_s: dict[str, float] = defaultdict(lambda: -math.inf)
         # By worker id, since that worker's latest successful call.
         self._failed_checks: dict[str, _FailedChecks] = {}
-        # The same since its latest passed control, because a broken device may fail only some rows.
+        # The same since its latest passed canary, because a broken device may fail only some rows.
         self._unrefuted_checks: dict[str, _FailedChecks] = {}
         self._passed_check_s = -math.inf
 
@@ -53,7 +53,7 @@ class CircuitBreaker:
             if -math.inf < self.get_failed_check_time(worker_id) <= time_s:
                 self._failed_checks.clear()
 
-    def record_failed_control(self, failure: Failure, time_s: float) -> bool:
+    def record_failed_canary(self, failure: Failure, time_s: float) -> bool:
         """Return whether the stage fails only on the worker of `failure`."""
         count, previous_s = self._failed_checks.get(failure.worker_id, _FailedChecks())
         count += self.success_time_s >= previous_s
@@ -63,19 +63,19 @@ class CircuitBreaker:
         self._unrefuted_checks[failure.worker_id] = _FailedChecks(unrefuted_count, time_s)
         return max(count, unrefuted_count) >= _FAULTY_CHECK_COUNT
 
-    def record_passed_control(self, worker_id: str, time_s: float) -> None:
+    def record_passed_canary(self, worker_id: str, time_s: float) -> None:
         self.record_success(worker_id, time_s)
         self._passed_check_s = time_s
-        self.forget_failed_controls(worker_id)
+        self.forget_failed_canaries(worker_id)
 
-    def forget_failed_controls(self, worker_id: str) -> None:
-        """End `is_failing_controls`. If it was true, the other workers' counts start again."""
+    def forget_failed_canaries(self, worker_id: str) -> None:
+        """End `is_failing_canaries`. If it was true, the other workers' counts start again."""
         if self._unrefuted_checks.pop(worker_id, None):
             for key, checks in self._unrefuted_checks.items():
                 self._unrefuted_checks[key] = _FailedChecks(0, checks.time_s)
 
-    def is_failing_controls(self, worker_id: str) -> bool:
-        """Return whether all controls have failed in the worker's latest check."""
+    def is_failing_canaries(self, worker_id: str) -> bool:
+        """Return whether all canaries have failed in the worker's latest check."""
         return worker_id in self._unrefuted_checks
 
     def list_suspect_workers(self) -> list[str]:

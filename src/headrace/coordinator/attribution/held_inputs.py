@@ -126,7 +126,7 @@ class HeldInputs:
         self.waiting = BitMap()
         # By error type: the most counted failures of an input that was valid.
         self.transient_counts: Counter[str] = Counter()
-        # By error type. It rises while controls are refused at random, and counts likewise.
+        # By error type. It rises while canaries are refused at random, and counts likewise.
         self._refusal_counts: Counter[str] = Counter()
         self._input_count = 0
         self._random = Random(0)
@@ -145,7 +145,7 @@ class HeldInputs:
 
     @property
     def is_throttled(self) -> bool:
-        """Whether several recent checks have had failed controls."""
+        """Whether several recent checks have had failed canaries."""
         return self._refusal_counts.total() > _REFUSAL_INCREMENT
 
     def record_failure(self, report: FailedInput) -> FailureHistory:
@@ -159,7 +159,7 @@ class HeldInputs:
         return history
 
     def record_refusals(self, error_types: set[str]) -> None:
-        """Take the error types of the controls that failed in one check."""
+        """Take the error types of the canaries that failed in one check."""
         self.transient_counts |= Counter(error_types)
         for error_type in self._refusal_counts.keys() | error_types:
             count = self._refusal_counts[error_type]
@@ -271,7 +271,7 @@ class HeldInputs:
             failure.kind == "killed"
         ):  # The signal may be due to any input on the worker, or to none.
             min_count = _RARE_OUTAGE_COUNT
-        # A long input meets random faults that short controls miss, each time at another row.
+        # A long input meets random faults that short canaries miss, each time at another row.
         if other_row_count := len({item for item in counted if item[0] == error_type}) - 1:
             self.transient_counts |= Counter([error_type])
         if transient_count := self.transient_counts.get(error_type):

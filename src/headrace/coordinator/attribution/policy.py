@@ -28,7 +28,7 @@ class FailurePolicy:
         stage.record_failure(holder_id, report, time_s)
 
     def record_bundle(self, bundle: Bundle, time_s: float) -> None:
-        self._context.controls.record_bundle(bundle)
+        self._context.canaries.record_bundle(bundle)
         retried = bundle.positions & self._context.held
         has_rows = any(file.row_count for file in bundle.files)
         is_reached = True
@@ -89,7 +89,7 @@ class FailurePolicy:
     def find_stage_fault(self, time_s: float) -> str | None:
         """Return why the job must stop, if a stage has been down for too long."""
         stages = [stage for stage in self._stages.values() if stage.has_undecided_inputs]
-        # An input that is held in one stage may yet become a control for another.
+        # An input that is held in one stage may yet become a canary for another.
         is_exhausted = all(stage.has_exhausted_probes for stage in stages)
         # The inputs of a later stage have passed the earlier ones.
         for stage in reversed(stages):

@@ -3,7 +3,7 @@
 An input gets one loss per attempt that ends with the death of its holder or of a peer that had its
 rows. After two, inputs are leased in groups, and a lost group is split again. The members of a
 small lost group then run in isolation, on a worker that is suspended for them. Only losses in
-isolation lead to an error entry, and only if the controls survive: the other workers, and the other
+isolation lead to an error entry, and only if the canaries survive: the other workers, and the other
 inputs that the dead worker had rows of. See journal/failure-attribution.md.
 """
 
@@ -30,7 +30,7 @@ FATAL_ISOLATED_LOSS_COUNT = 2
 SMALL_GROUP_SIZE = 8
 SPLIT_FACTOR = 16
 # Isolation ends for good once this many inputs that have lost executors are in it. Each kill would
-# excuse the others, so controls must show whether the stage is down.
+# excuse the others, so canaries must show whether the stage is down.
 MAX_ISOLATED_BY_KILLS = 32
 # Both ends of a connection notice its loss within this time, and a live worker registers again.
 # Losses that are closer together may have one cause.
@@ -38,7 +38,7 @@ CONFIRMATION_S = 10.0
 # A worker that went silent is more likely paused or partitioned than dead.
 SILENT_CONFIRMATION_S = 600.0
 # Other suspects wait this long for the inputs that were lost with one, which may need them as
-# controls. It exceeds the age of a bundle.
+# canaries. It exceeds the age of a bundle.
 _MAX_DECISION_S = 60.0
 # A loss in isolation is not counted if more than this share of the workers died without the input.
 UNRELATED_LOSS_SHARE = 0.05

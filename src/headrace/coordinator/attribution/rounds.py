@@ -1,7 +1,7 @@
 """Runs the failed inputs of one stage again, in rounds that are separated by checks.
 
-A check runs a few controls. If they pass, it counts the failures that preceded it, and starts the
-next round. While no control can reach the stage, a round is only a probe: one held input, which its
+A check runs a few canaries. If they pass, it counts the failures that preceded it, and starts the
+next round. While no canary can reach the stage, a round is only a probe: one held input, which its
 worker runs in a healthy executor. See journal/failure-policy.md.
 """
 
@@ -15,14 +15,14 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
-from headrace.coordinator.attribution.controls import ControlLeases, ControlSearch, ResultHandler
+from headrace.coordinator.attribution.canaries import CanaryLeases, CanarySearch, ResultHandler
 from headrace.coordinator.attribution.held_inputs import FailureHistory, HeldInputs
 from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.attribution.timeouts import RetryTimeouts
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.messages.control import AttemptOptions, AttemptRole, ControlResult
+from headrace.protocol.messages.control import AttemptOptions, AttemptRole, CanaryResult
 from headrace.protocol.messages.failure import (
     MIN_OUTAGE_TIMEOUT_S,
     OUTAGE_TIMEOUT_S,
@@ -31,7 +31,7 @@ from headrace.protocol.messages.failure import (
 )
 from headrace.protocol.messages.job import StageSpec
 
-_CONTROL_COUNT = 3
+_CANARY_COUNT = 3
 _RECENT_SUCCESS_S = 5.0
 # Failing is faster than working, so this many failures start a check at once. From as many held
 # inputs on, an open circuit suspends workers.
@@ -44,13 +44,13 @@ _MAX_EXPEDITED_COUNT = 256
 _MAX_HANGING_COUNT = 8
 # An input becomes a probe after this many failures in a row in executors that may be broken.
 _MAX_UNHEALTHY_COUNT = 3
-# Without controls, a stage gets this many probes, and this many inputs from all of the manifest.
+# Without canaries, a stage gets this many probes, and this many inputs from all of the manifest.
 _PROBE_COUNT, _SAMPLE_COUNT = 3, 100
 # A share of `max_concurrency` moves on after the circuit has been open for this long.
 _SHARE_MOVE_DELAY_S = 5.0
 # Up to this many workers are exchanged with other jobs, once the circuit has been open this long.
 _MAX_EXCHANGED_COUNT, _EXCHANGE_DELAY_S = 2, 60.0
-# The job stops if an input has failed this often, because controls keep failing after it.
+# The job stops if an input has failed this often, because canaries keep failing after it.
 _MAX_ATTEMPT_COUNT = 1000
 
 
@@ -60,7 +60,7 @@ class RoundContext:
 
     leases: LeaseTable
     scheduler: Scheduler
-    controls: ControlLeases
+    canaries: CanaryLeases
     hosts: StageHosts
     history: EventHistory
     stages: list[StageSpec]
@@ -88,12 +88,12 @@ class StageRounds:
         self._index = index
         self._later_names = {stage.name for stage in context.stages[index + 1 :]}
         self._timeouts = RetryTimeouts(self.inputs, context.start_s)
-        self._search = ControlSearch(context.controls)
+        self._search = CanarySearch(context.canaries)
         # Whether an input without output rows may have ended before the stage.
         self._may_be_skipped = any(s.kind in ("filter", "flat_map") for s in context.stages[:index])
-        # Whether controls end after the stage, so that they wait for no model. A fetched file is
+        # Whether canaries end after the stage, so that they wait for no model. A fetched file is
         # read only by later stages, and an ordered stage gets all rows of each attempt.
-        self._ends_controls = not (
+        self._ends_canaries = not (
             self._may_be_skipped
             or self.spec.kind == "fetch"
             or any(stage.is_ordered for stage in context.stages[index + 1 :])
@@ -101,7 +101,7 @@ class StageRounds:
         # Whether the stage has worked in this run, and some input has been committed.
         self._is_proven = False
         # False from when the probes are exhausted and entries are due, until an input is committed.
-        self._needs_controls = True
+        self._needs_canaries = True
         self._error_types: set[str] = set()
         # The index of the next check, and the position, failure and time, of each new failure.
         self._unchecked: deque[tuple[int, int, Failure, float]] = deque()
@@ -142,7 +142,7 @@ class StageRounds:
 
     @property
     def has_exhausted_probes(self) -> bool:
-        """Whether inputs that no control could be compared with have had every chance."""
+        """Whether inputs that no canary could be compared with have had every chance."""
         leases, probed = self._context.leases, BitMap(self._failed_probes)
         return (
             len(self._failed_probes) >= _PROBE_COUNT
@@ -171,8 +171,8 @@ class StageRounds:
             )
         if (
             failure.kind == "invalid"
-            or (not self._needs_controls and failure.error_type in self._error_types)
-            or (not context.controls.outputs and position in context.earlier_errors)
+            or (not self._needs_canaries and failure.error_type in self._error_types)
+            or (not context.canaries.outputs and position in context.earlier_errors)
         ):
             self._count_without_check(history, time_s)
             return
@@ -191,7 +191,7 @@ class StageRounds:
 
     def record_outputs(self, positions: BitMap, time_s: float) -> None:
         """Note that the inputs at `positions`, which passed the stage, have been committed."""
-        self._is_proven = self._needs_controls = True
+        self._is_proven = self._needs_canaries = True
         retried = filter(None, map(self.inputs.histories.get, positions & self._context.held))
         if any(history.counted for history in retried):
             self._timeouts.record_success()
@@ -256,7 +256,7 @@ class StageRounds:
             )
         elif not context.accepts_all_errors and len(self.inputs.histories) >= URGENT_FAILURE_COUNT:
             return self._fault  # So many failures in a row are more likely an outage.
-        self._needs_controls = False
+        self._needs_canaries = False
         self._set_state("closed", time_s)
         self._resolve_failures(self._check_count, is_stage_up=False)
         for position in self.inputs.waiting.copy():
@@ -264,14 +264,14 @@ class StageRounds:
         return None
 
     def _has_pending_success(self, time_s: float) -> bool:
-        """Return whether the stage emits rows while a control or a first output is unfinished.
+        """Return whether the stage emits rows while a canary or a first output is unfinished.
 
         Attempts that start after the deadline do not count, because a stage may emit rows before
         each failure.
         """
         context, row_times_s = self._context, self._row_times_s
         worker_ids = [key for key in row_times_s if time_s < row_times_s[key] + OUTAGE_TIMEOUT_S]
-        if not context.controls.outputs:
+        if not context.canaries.outputs:
             if self._overdue_positions is None:
                 self._overdue_positions = context.leases.leased.copy()
             unfinished = self._overdue_positions & context.leases.leased
@@ -308,7 +308,7 @@ class StageRounds:
     def _count_without_check(self, history: FailureHistory, time_s: float) -> None:
         failure = history.report.failure
         # Exhausted probes have already waited for an outage to end.
-        may_be_outage = failure.may_be_outage and self._needs_controls
+        may_be_outage = failure.may_be_outage and self._needs_canaries
         failure = replace(failure, row_key=0, exact_row_key=0, may_be_outage=may_be_outage)
         self.inputs.count_failure(history, failure, time_s)
         self._immediate.add(history.report.position)
@@ -322,15 +322,15 @@ class StageRounds:
         if self.breaker.state == "open" or len(self._unchecked) >= URGENT_FAILURE_COUNT:
             return True
         if self.inputs.is_throttled and self.inputs.rounds[-1].intersect(leases.leased):
-            return time_s >= self._last_check_s + MAX_BACKOFF_S  # Controls would take its quota.
-        if not context.controls.outputs:  # The first commit brings controls.
+            return time_s >= self._last_check_s + MAX_BACKOFF_S  # Canaries would take its quota.
+        if not context.canaries.outputs:  # The first commit brings canaries.
             return leases.leased <= context.held
         interval_s = min(_INTERVAL_SHARE * (time_s - context.start_s), _MAX_INTERVAL_S)
         return not leases.available or time_s >= self._last_check_s + interval_s
 
     def _start_checks(self, time_s: float) -> None:
-        """Run controls where the latest input has failed or, after they have failed, elsewhere."""
-        controls, is_open = self._context.controls, self.breaker.state == "open"
+        """Run canaries where the latest input has failed or, after they have failed, elsewhere."""
+        canaries, is_open = self._context.canaries, self.breaker.state == "open"
         worker_id: str | None = self._last_host_id
         if is_open or not (worker_id and self._may_check_host(worker_id)):
             worker_id = self._select_worker(BitMap(), "" if is_open else self._last_holder_id)
@@ -340,7 +340,7 @@ class StageRounds:
             return
         self._start_check(worker_id, time_s)
         # Several workers may be faulty, and one success elsewhere is evidence against them all.
-        if is_open and controls.outputs:
+        if is_open and canaries.outputs:
             worker_ids, self._unchecked_ids = sorted(self._unchecked_ids), set()
             for worker_id in filter(self._may_check_host, worker_ids):
                 # Without a success since its last failed check, another would only use up a quota.
@@ -351,11 +351,11 @@ class StageRounds:
         """Return the stage's worker whose failed check is oldest. It may hold no leases."""
         worker_ids = (preferred_id, *self._context.hosts.membership.workers_by_stage[self._index])
         ranked_ids = sorted(worker_ids, key=self.breaker.get_failed_check_time)
-        ranked_ids.sort(key=self.breaker.is_failing_controls)
+        ranked_ids.sort(key=self.breaker.is_failing_canaries)
         return next(filter(self._may_check_host, ranked_ids), preferred_id)
 
     def _may_check_host(self, worker_id: str) -> bool:
-        """Return whether controls can be routed to the stage on this worker now."""
+        """Return whether canaries can be routed to the stage on this worker now."""
         hosts = self._context.hosts
         return (
             worker_id not in self._check_times_s
@@ -364,30 +364,30 @@ class StageRounds:
         )
 
     def _start_check(self, worker_id: str, time_s: float) -> None:
-        """Run controls on a worker. One that holds no leases gets their rows from another."""
-        controls, hosts = self._context.controls, self._context.hosts
+        """Run canaries on a worker. One that holds no leases gets their rows from another."""
+        canaries, hosts = self._context.canaries, self._context.hosts
         holder_id, options = worker_id, None
         if self._may_check_host(worker_id):
             (holder_id, *_), options = hosts.plan_route({}, worker_id)
-        if self._ends_controls:
+        if self._ends_canaries:
             options = replace(options or AttemptOptions(), last_stage_index=self._index)
         self._unchecked_ids.discard(worker_id)
         finish_check = partial(self._finish_check, worker_id, holder_id, self._check_count)
         self._check_count += 1
         self._check_times_s[worker_id] = time_s
-        # One control shows that an outage has ended, and more would use up a quota.
-        count = 1 if self.breaker.state == "open" else _CONTROL_COUNT
-        if self._needs_controls and (positions := self._search.select_controls(count)):
-            handle_results = partial(self._reroute_controls, worker_id, finish_check)
-            controls.lease_controls(holder_id, positions, handle_results, options=options)
+        # One canary shows that an outage has ended, and more would use up a quota.
+        count = 1 if self.breaker.state == "open" else _CANARY_COUNT
+        if self._needs_canaries and (positions := self._search.select_canaries(count)):
+            handle_results = partial(self._reroute_canaries, worker_id, finish_check)
+            canaries.lease_canaries(holder_id, positions, handle_results, options=options)
         else:
             finish_check({}, time_s)
 
-    def _reroute_controls(
+    def _reroute_canaries(
         self,
         worker_id: str,
         finish_check: ResultHandler,
-        results: dict[int, ControlResult],
+        results: dict[int, CanaryResult],
         time_s: float,
     ) -> None:
         """Finish a check. If an earlier stage failed on its worker, first run that elsewhere."""
@@ -407,8 +407,8 @@ class StageRounds:
         ):
             holder_ids, options = hosts.plan_route(host_ids, worker_id)
             if holder_ids:
-                controls = self._context.controls
-                controls.lease_controls(holder_ids[0], failed, finish_check, options=options)
+                canaries = self._context.canaries
+                canaries.lease_canaries(holder_ids[0], failed, finish_check, options=options)
                 return
         finish_check(results, time_s)
 
@@ -417,7 +417,7 @@ class StageRounds:
         worker_id: str,
         holder_id: str,
         check_index: int,
-        results: dict[int, ControlResult],
+        results: dict[int, CanaryResult],
         time_s: float,
     ) -> None:
         context, breaker, start_s = self._context, self.breaker, self._check_times_s.pop(worker_id)
@@ -427,17 +427,17 @@ class StageRounds:
         for position, result in results.items():
             if result != "lost":
                 self._search.record_result(position, has_reached=self._has_reached(result))
-        control_state = self._evaluate_controls(worker_id, list(results.values()), time_s)
-        if control_state is None and self._has_moved and self.last_failure.may_be_outage:
-            # A row that has both passed and failed shows random refusals, as a control would.
+        canary_state = self._evaluate_canaries(worker_id, list(results.values()), time_s)
+        if canary_state is None and self._has_moved and self.last_failure.may_be_outage:
+            # A row that has both passed and failed shows random refusals, as a canary would.
             self.inputs.record_refusals({self.last_failure.error_type})
         has_succeeded = breaker.success_time_s > -math.inf
         has_new_success = has_succeeded and breaker.success_time_s >= self._last_check_s
-        self._is_proven |= has_succeeded and bool(context.controls.outputs)
-        # If no control shows the state of the stage, the calls of other rows do.
-        state = control_state or ("closed" if has_new_success and self._is_proven else None)
+        self._is_proven |= has_succeeded and bool(context.canaries.outputs)
+        # If no canary shows the state of the stage, the calls of other rows do.
+        state = canary_state or ("closed" if has_new_success and self._is_proven else None)
         self._resolve_failures(check_index, is_stage_up=state in ("closed", "half_open"))
-        if state is None and (self._has_moved or not self._needs_controls):
+        if state is None and (self._has_moved or not self._needs_canaries):
             state = "half_open"
         self._has_moved, self._last_check_s = False, start_s
         self._set_state(state or "open", time_s)
@@ -450,11 +450,9 @@ class StageRounds:
             self._probe_timeout_s = timeout_s if self.outage_types else 0.0
             self._start_probe(holder_id, time_s)
         elif state != "open":
-            self._start_round(
-                self.inputs.select_round(), time_s, "" if control_state else holder_id
-            )
+            self._start_round(self.inputs.select_round(), time_s, "" if canary_state else holder_id)
         # A faulty worker may get no more inputs, whose failures would start its next check.
-        for suspect_id in breaker.list_suspect_workers() if control_state == "closed" else ():
+        for suspect_id in breaker.list_suspect_workers() if canary_state == "closed" else ():
             if suspect_id != worker_id and self._may_check_host(suspect_id):
                 self._start_check(suspect_id, time_s)
 
@@ -468,10 +466,10 @@ class StageRounds:
             self._share_move_s = time_s
             self._failed_probes.clear()
 
-    def _evaluate_controls(
-        self, worker_id: str, results: list[ControlResult], time_s: float
+    def _evaluate_canaries(
+        self, worker_id: str, results: list[CanaryResult], time_s: float
     ) -> CircuitState | None:
-        """Return the state that `results` show, or None if no control reached the stage."""
+        """Return the state that `results` show, or None if no canary reached the stage."""
         has_passed = any(map(self._has_passed, results))
         refusals = {
             failure.worker_id: failure
@@ -479,8 +477,8 @@ class StageRounds:
             if isinstance(failure, Failure) and self._is_refusal(failure)
         }
         if not (refusals or has_passed):
-            if "lost" not in results:  # No control may ever reach the stage again.
-                self.breaker.forget_failed_controls(worker_id)
+            if "lost" not in results:  # No canary may ever reach the stage again.
+                self.breaker.forget_failed_canaries(worker_id)
             return None
         error_types = {failure.error_type for failure in refusals.values()}
         # An outage counts once, however long it lasts.
@@ -489,25 +487,25 @@ class StageRounds:
         self._failed_probes.clear()
         for failure in refusals.values():
             self._record_evidence(failure, time_s)
-            if not has_passed and self.breaker.record_failed_control(failure, time_s):
+            if not has_passed and self.breaker.record_failed_canary(failure, time_s):
                 self._context.worker_faults[failure.worker_id] = (
                     f"inputs failed in stage {failure.stage!r} and succeeded on other workers: "
                     f"{failure.format_error()}"
                 )
         if has_passed:
             self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
-            self.breaker.record_passed_control(worker_id, time_s)
+            self.breaker.record_passed_canary(worker_id, time_s)
         return "closed" if not refusals else "half_open" if has_passed else "open"
 
-    def _has_reached(self, result: ControlResult) -> bool:
+    def _has_reached(self, result: CanaryResult) -> bool:
         return self._has_passed(result) or self._is_refusal(result)
 
-    def _has_passed(self, result: ControlResult) -> bool:
+    def _has_passed(self, result: CanaryResult) -> bool:
         if isinstance(result, Failure):
             return result.stage in self._later_names
         return result == "done" or (result == "empty" and not self._may_be_skipped)
 
-    def _is_refusal(self, result: ControlResult) -> bool:
+    def _is_refusal(self, result: CanaryResult) -> bool:
         """Any other failure, such as that of a deleted source, says nothing about held inputs."""
         return (
             isinstance(result, Failure)
@@ -531,7 +529,7 @@ class StageRounds:
                 and failure.is_executor_healthy
                 and failure.row_key is not None
                 and is_worker_up
-                and not self.breaker.is_failing_controls(failure.worker_id)
+                and not self.breaker.is_failing_canaries(failure.worker_id)
                 and not history.split_running_rows(failure)
             ):
                 inputs.count_failure(history, failure, time_s, call_s)
@@ -551,9 +549,9 @@ class StageRounds:
             return
         self._suspend_last_holder()
         age_s = time_s - self.breaker.open_since_s
-        # Before the first commit, a few invalid inputs open the circuit for lack of controls.
+        # Before the first commit, a few invalid inputs open the circuit for lack of canaries.
         is_working = (
-            not context.controls.outputs
+            not context.canaries.outputs
             and time_s < self.breaker.success_time_s + _RECENT_SUCCESS_S
         )
         # The first check may only have met a faulty worker.
@@ -660,12 +658,12 @@ class StageRounds:
         grant_timeout = partial(
             self._timeouts.grant_timeout,
             worker_count=self._context.scheduler.holder_count,
-            has_controls=bool(self._context.controls.outputs),
+            has_canaries=bool(self._context.canaries.outputs),
         )
         # An executor knows the attempt of a batch only if the batch has no other.
         waiting_role = "isolated" if role == "urgent" and self.spec.kind == "map_batches" else role
         others = positions.copy()
-        for position in positions if self.spec.is_retried and self._needs_controls else ():
+        for position in positions if self.spec.is_retried and self._needs_canaries else ():
             history = self.inputs.histories[position]
             if (timeout_s := grant_timeout(history, time_s)) or history.row_barriers:
                 others.remove(position)

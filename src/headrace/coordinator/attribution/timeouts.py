@@ -1,12 +1,12 @@
 """Which attempts at failed inputs may wait in place for a failed call, and for how long.
 
-A wait occupies an executor, so it is granted to one attempt, on evidence from that input. Controls
+A wait occupies an executor, so it is granted to one attempt, on evidence from that input. Canaries
 and other inputs get none. See journal/bugs/retry-waits.md.
 """
 
 from headrace.coordinator.attribution.held_inputs import FailureHistory, HeldInputs
 
-# The attempt that decides about an entry must outlast a quota that short controls miss.
+# The attempt that decides about an entry must outlast a quota that short canaries miss.
 _DECISIVE_TIMEOUT_S = 5.0
 # Such attempts may take this long in all, plus this share of the time of each worker. Beyond that,
 # the inputs that have waited in vain stand for the others.
@@ -23,13 +23,13 @@ class RetryTimeouts:
         self._granted_s = 0.0
 
     def grant_timeout(
-        self, history: FailureHistory, time_s: float, *, worker_count: int, has_controls: bool
+        self, history: FailureHistory, time_s: float, *, worker_count: int, has_canaries: bool
     ) -> float:
         """Return the timeout for the attempt that starts now, which is usually 0."""
         failure, timeout_s = history.report.failure, 0.0
         if not (failure.may_be_outage and failure.kind == "error"):
             return 0.0
-        if not has_controls or failure.error_type in self._inputs.transient_counts:
+        if not has_canaries or failure.error_type in self._inputs.transient_counts:
             # An input that two outages have interrupted may be too long for one window of a quota.
             timeout_s = min(2 * history.interruption_interval_s, _MAX_TIMEOUT_S)
         allowance_s = _DECISIVE_ALLOWANCE_S + _DECISIVE_SHARE * worker_count * (

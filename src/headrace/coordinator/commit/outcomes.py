@@ -134,7 +134,7 @@ class OutcomeArbiter:
             self.scheduler.return_inputs(worker_id, positions, is_lost=False)
 
     def _handle_kill(self, worker_id: str, report: FailedInput, time_s: float) -> bool:
-        """Return False if the kill is left to the failure policy, which runs controls."""
+        """Return False if the kill is left to the failure policy, which runs canaries."""
         quarantine = self.quarantine
         if not quarantine.accepts_kill(report.position):
             return False

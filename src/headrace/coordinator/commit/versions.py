@@ -23,7 +23,7 @@ class VersionCache:
         self._pages: dict[int, NDArray[np.uint64]] = {}
 
     def load_versions(self, positions: BitMap) -> None:
-        """Keep the versions of a lease, except those of controls, which no commit will take."""
+        """Keep the versions of a lease, except those of canaries, which no commit will take."""
         with self._lock:
             positions = positions - self._taken_positions
         self._read_versions(positions)

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.agreement import Agreement
-from headrace.coordinator.attribution.controls import ControlLeases
+from headrace.coordinator.attribution.canaries import CanaryLeases
 from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.commands import CompareOutputs, Outbox
 from headrace.coordinator.events import Differences, FieldPath, OutputsCompared
 from headrace.coordinator.replay.routes import Route, RoutePlanner
 from headrace.coordinator.replay.samples import Sample
-from headrace.protocol.messages.control import ControlResult, ControlRole
+from headrace.protocol.messages.control import CanaryResult, CanaryRole
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.messages.outcome import OutputFiles
 
@@ -58,7 +58,7 @@ class TrialContext:
     input_count: int
     hosts: StageHosts
     routes: RoutePlanner
-    controls: ControlLeases
+    canaries: CanaryLeases
     outbox: Outbox
     agreement: Agreement
     time_s: float = 0.0
@@ -145,7 +145,7 @@ class Trial:
         self, outputs: _Outputs, differences: Differences, failed_control: Route | None
     ) -> _Steps[Verdict]:
         """A field is random if it varies on the route itself: per call, or else per process."""
-        roles: list[ControlRole] = ["repeated_replay", "fresh_replay"]
+        roles: list[CanaryRole] = ["repeated_replay", "fresh_replay"]
         for role in roles:
             if not (repeated := (yield from self._repeat_inputs(self.route, outputs, role))):
                 return self._build_verdict(differences)._replace(failure=self._failure)
@@ -168,7 +168,7 @@ class Trial:
         Only those workers decide what is random, because a faulty device can vary too.
         """
         alternatives = [differences, (yield from self._compare_outputs(control_outputs, outputs))]
-        roles: list[ControlRole] = ["repeated_replay", "fresh_replay"]
+        roles: list[CanaryRole] = ["repeated_replay", "fresh_replay"]
         renewed_ids = self.context.hosts.membership.candidate_ids.intersection(self.route.values())
         for role in roles:
             if any(map(self._is_explained, alternatives)):
@@ -205,7 +205,7 @@ class Trial:
         self,
         route: Route,
         positions: Iterable[int],
-        role: ControlRole,
+        role: CanaryRole,
         renewed_ids: Iterable[str] | None = None,
     ) -> _Steps[_Outputs]:
         """These inputs have just succeeded, so if all of them fail, that is probably transient."""
@@ -228,7 +228,7 @@ class Trial:
         self,
         route: Route,
         positions: Iterable[int],
-        role: ControlRole,
+        role: CanaryRole,
         renewed_ids: Iterable[str] = (),
     ) -> _Steps[_Outputs]:
         """Return the outputs of those of `positions` that succeed."""
@@ -238,7 +238,7 @@ class Trial:
         if not context.routes.is_usable(route):
             raise _TrialLostError
 
-        def handle_results(results: dict[int, ControlResult], _: float) -> None:
+        def handle_results(results: dict[int, CanaryResult], _: float) -> None:
             reports.append(results)
             self.request_advance()
 
@@ -248,7 +248,7 @@ class Trial:
             renewed_worker_ids=tuple(sorted(set(renewed_ids))),
             renewal_id=next(context.ids),
         )
-        context.controls.lease_controls(route[0], BitMap(positions), handle_results, role, options)
+        context.canaries.lease_canaries(route[0], BitMap(positions), handle_results, role, options)
         while not reports and context.routes.is_usable(route):
             yield
         self.progress_s = context.time_s

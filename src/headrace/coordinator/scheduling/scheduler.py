@@ -16,13 +16,13 @@ from headrace.coordinator.scheduling.speculation import Speculator
 from headrace.protocol.messages.control import (
     AttemptOptions,
     AttemptRole,
+    CanaryRole,
     CancelInputs,
-    ControlRole,
     ExpediteInputs,
     Heartbeat,
     RequestLease,
     RevokeInputs,
-    StartControls,
+    StartCanaries,
 )
 from headrace.protocol.messages.job import WorkerSpec
 
@@ -242,19 +242,19 @@ class Scheduler:
         self._demand.record_retry(worker_id)
         self.expedite_inputs(worker_id, positions, role, options)
 
-    def grant_controls(
+    def grant_canaries(
         self,
         worker_id: str,
         group_id: int,
         positions: BitMap,
-        role: ControlRole,
+        role: CanaryRole,
         options: AttemptOptions | None = None,
     ) -> None:
         """Send inputs that have an outcome, and therefore no lease."""
         self._demand.record_retry(worker_id)
-        message = StartControls(self._run_id, group_id, positions, role, options)
+        message = StartCanaries(self._run_id, group_id, positions, role, options)
         self._outbox.send_message(worker_id, message)
-        spec, is_repetition = self._membership.workers[worker_id], role not in ("control", "replay")
+        spec, is_repetition = self._membership.workers[worker_id], role not in ("canary", "replay")
         self._outbox.send_lease(spec, self._run_id, positions, is_repetition=is_repetition)
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:

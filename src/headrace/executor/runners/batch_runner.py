@@ -117,10 +117,10 @@ class BatchRunner:
         for segment in task.segments:
             records = context.read_records(segment, copy=False)
             # The omitted columns of a replay would change the dtype of a batch that is committed.
-            is_control = segment.attempt_id in task.control_ids
+            is_canary = segment.attempt_id in task.canary_ids
             try:
                 for part in build_parts(segment, records, ragged_columns):
-                    parts_by_signature.setdefault((part.signature, is_control), []).append(part)
+                    parts_by_signature.setdefault((part.signature, is_canary), []).append(part)
             except Exception as error:
                 context.fail_attempt(segment.attempt_id, error)
         groups = parts_by_signature.values()
@@ -210,7 +210,7 @@ class BatchRunner:
 
     def _write_output(self, parts: Batch, columns: Columns, task: RunTask) -> None:
         sources = [p.segment for p in self._drop_abandoned(parts) if p.segment.row_count == 1]
-        is_row_per_part = len(sources) == len(parts) > 1 and not task.control_ids
+        is_row_per_part = len(sources) == len(parts) > 1 and not task.canary_ids
         if is_row_per_part and (layout := StridedLayout.from_record(columns.slice_rows(0, 1))):
             self._output.append_single_rows(sources, columns, layout)
             self._context.history.record_success()

@@ -85,10 +85,10 @@ class WriteRunner:
         context = self._context
         context.status.begin_step(0)
         own_segments = task.segments
-        if task.control_ids:  # No other control than a replay reaches the writer.
-            own_segments = [s for s in task.segments if s.attempt_id not in task.control_ids]
+        if task.canary_ids:  # No other canary than a replay reaches the writer.
+            own_segments = [s for s in task.segments if s.attempt_id not in task.canary_ids]
             for segment in task.segments:
-                if segment.attempt_id in task.control_ids:
+                if segment.attempt_id in task.canary_ids:
                     self._write_segment(segment, is_replay=True)
         for segments in _group_single_rows(own_segments):
             if len(segments) < _MIN_STRIDED_ROWS or not self._write_single_rows(segments):

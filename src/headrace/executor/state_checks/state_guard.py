@@ -2,7 +2,7 @@
 
 A filter or flat_map may remember rows anywhere in its process, and would drop them the second time.
 So a process that has had another attempt of an input computes no stored row of it: it can only
-confirm a failure, or run a control. A failed call is repeated in a `RetryProcess`.
+confirm a failure, or run a canary. A failed call is repeated in a `RetryProcess`.
 """
 
 import functools
@@ -79,7 +79,7 @@ class StateGuard:
         # An ordered class expects the first row of an input only after the last one of another.
         if self._has_ordered_class and (self._is_repeated or chain.has_open_input):
             raise StaleExecutorError
-        is_discarded = task and attempt_id in task.control_ids and attempt_id not in task.replay_ids
+        is_discarded = task and attempt_id in task.canary_ids and attempt_id not in task.replay_ids
         if not self._is_repeated or is_discarded:
             return False
         spans_tasks = self._has_ordered_stage and bool(segment.path)

@@ -31,16 +31,16 @@ MAX_UNREQUESTED_ROW_SHARE, MAX_ROW_SHARE = 1 / 256, 1 / 8
 # Every role but "ordinary" overtakes queued inputs.
 # isolated: the attempt shares no batch.
 # probe:    it is isolated, and starts again if it fails in an executor that may be broken.
-# control:  it starts again like a probe. Its input is committed, so its output is discarded.
-# replay:   a control whose rows are written to a file, which is compared and never committed.
+# canary:  it starts again like a probe. Its input is committed, so its output is discarded.
+# replay:   a canary whose rows are written to a file, which is compared and never committed.
 # repeated_replay: a further run of a replay, which shows the columns that are random.
 # fresh_replay:    the same in new executors: see `AttemptOptions.renewed_worker_ids`.
-ControlRole = Literal["control", "replay", "repeated_replay", "fresh_replay"]
-AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", ControlRole]
-CONTROL_ROLES = frozenset(get_args(ControlRole))
-REPLAY_ROLES = CONTROL_ROLES - {"control"}
-# A control that is "empty" had no output rows, so it may not have reached the later stages.
-ControlResult = Literal["done", "empty", "lost"] | Failure | OutputFiles
+CanaryRole = Literal["canary", "replay", "repeated_replay", "fresh_replay"]
+AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", CanaryRole]
+CANARY_ROLES = frozenset(get_args(CanaryRole))
+REPLAY_ROLES = CANARY_ROLES - {"canary"}
+# A canary that is "empty" had no output rows, so it may not have reached the later stages.
+CanaryResult = Literal["done", "empty", "lost"] | Failure | OutputFiles
 
 
 class Peer(Struct, frozen=True, array_like=True):
@@ -60,7 +60,7 @@ class AttemptOptions(Struct, frozen=True, array_like=True):
     # The index of a stage in which the input has timed out. Another timeout would prove nothing in
     # an executor whose last call has failed, so such an executor is replaced first.
     timeout_stage_index: int | None = None
-    # For a control: the index of the stage under check, after which its rows are dropped.
+    # For a canary: the index of the stage under check, after which its rows are dropped.
     last_stage_index: int | None = None
     # Ascending row indexes. An async executor never overlaps calls from both sides of one.
     row_barriers: tuple[int, ...] = ()
@@ -166,11 +166,11 @@ class ReportFailures(RunMessage):
     inputs: list[FailedInput]
 
 
-class ReportControls(RunMessage):
-    """Answer `StartControls` with the result of each control, by position."""
+class ReportCanaries(RunMessage):
+    """Answer `StartCanaries` with the result of each canary, by position."""
 
     group_id: int
-    results: dict[int, ControlResult]
+    results: dict[int, CanaryResult]
 
 
 class ReportBundle(RunMessage):
@@ -274,12 +274,12 @@ class GrantLease(RunMessage):
     inputs: list[InputRecord]
 
 
-class StartControls(RunMessage):
-    """Run the committed inputs at `positions` as controls. A `GrantLease` of them follows."""
+class StartCanaries(RunMessage):
+    """Run the committed inputs at `positions` as canaries. A `GrantLease` of them follows."""
 
     group_id: int
     positions: BitMap
-    role: ControlRole = "control"
+    role: CanaryRole = "canary"
     options: AttemptOptions | None = None
 
 
@@ -380,7 +380,7 @@ WorkerMessage = (
     | ReportRestarts
     | ReportFailures
     | ReportBundle
-    | ReportControls
+    | ReportCanaries
     | ReportRewrite
     | ReportObservations
     | ReportFault
@@ -394,7 +394,7 @@ RunUpdate = (
     | AdmitWorker
     | LeaveRun
     | AllowExit
-    | StartControls
+    | StartCanaries
     | ExpediteInputs
     | GrantLease
     | GrantRewrite

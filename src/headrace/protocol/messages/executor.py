@@ -58,19 +58,19 @@ class RunTask(_Message):
     thread_count: int = 0
     # For fetch: a larger object is left for the next stage to read. 0 means the default.
     max_object_bytes: int = 0
-    # Whether an input of the task has failed or been lost before, or is a control.
+    # Whether an input of the task has failed or been lost before, or is a canary.
     is_retry: bool = False
     # Whether one of the executor's stages is in `AssignPeers.transient_errors`.
     has_transient_errors: bool = False
     # By attempt id: each `AttemptOptions.retry_timeout_s` that is not 0.
     retry_timeouts_s: dict[int, float] | None = None
-    # The attempts among `segments` that are controls or replays.
-    control_ids: tuple[int, ...] = ()
+    # The attempts among `segments` that are canaries or replays.
+    canary_ids: tuple[int, ...] = ()
     # Unless 0, it replaces `GrantBlock.stage_count` for all rows of the task.
     stage_count: int = 0
     # By attempt id: each `AttemptOptions.row_barriers` that is not empty.
     row_barriers: dict[int, tuple[int, ...]] | None = None
-    # Those of `control_ids` whose rows are compared.
+    # Those of `canary_ids` whose rows are compared.
     replay_ids: tuple[int, ...] = ()
     # For a filter or flat_map: the heap that fits beside one executor of each other pool.
     max_heap_bytes: int = 0

@@ -11,7 +11,7 @@ from headrace.protocol.messages.segment import Segment
 
 _Count = Annotated[int, Meta(ge=0)]
 
-# How an attempt ends: nothing is left to do, its owner starts it again, or it failed. A control
+# How an attempt ends: nothing is left to do, its owner starts it again, or it failed. A canary
 # that produced no row ends as "empty", since it says nothing about the later stages. A draining
 # worker has "released" an attempt that goes on without it. A replay ends with its files.
 AttemptResult = Literal["done", "empty", "retry", "released"] | Failure | OutputFiles

@@ -41,7 +41,7 @@ class RunningInput(NamedTuple):
     # Its URI and pickled source row are empty unless this worker holds its lease.
     uri: str
     row: bytes
-    is_control: bool
+    is_canary: bool
 
 
 class OpenedFile(NamedTuple):
@@ -289,7 +289,7 @@ class ExecutorObserver:
             return
         if self._run.get_known_value(observation.key) not in (None, digest):
             # Only an input that gets a new outcome may have changed with its file.
-            readers = _compute_checksums(item.input_id for item in inputs if not item.is_control)
+            readers = _compute_checksums(item.input_id for item in inputs if not item.is_canary)
             observation = replace(observation, readers=readers)
         await self._wait_for_acceptance([replace(observation, value=digest)])
 

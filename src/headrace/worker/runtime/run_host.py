@@ -13,7 +13,7 @@ from typing import Any, assert_never
 
 from headrace.executor.process.launcher import ExecutorProcess, ForkServer
 from headrace.memory.shared import SharedMemory
-from headrace.protocol.messages.control import CONTROL_ROLES, Register, StartRun, WorkerMessage
+from headrace.protocol.messages.control import CANARY_ROLES, Register, StartRun, WorkerMessage
 from headrace.protocol.messages.executor import Configure
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.status_cell import StatusCell
@@ -197,7 +197,7 @@ class RunHost:
         inputs = []
         for input_id, attempt in self.state.list_running_attempts(executor_id, attempt_id):
             uri, row = (attempt.record.uri, attempt.record.row) if attempt.record else ("", b"")
-            inputs.append(RunningInput(input_id, uri, row, attempt.role in CONTROL_ROLES))
+            inputs.append(RunningInput(input_id, uri, row, attempt.role in CANARY_ROLES))
         return inputs
 
     async def _tick_forever(self) -> None:

@@ -49,7 +49,7 @@ class Attempt(Struct, eq=False, gc=False):
     options: AttemptOptions | None = None
     # Set where it has failed and awaits settling. It then replaces the result.
     failure: Failure | None = None
-    # For a control, on the writer: whether any of its rows have arrived.
+    # For a canary, on the writer: whether any of its rows have arrived.
     has_rows: bool = False
     # Whether a stage of the user is known to have been called for it, so that a retry repeats work.
     is_started: bool = False
@@ -69,7 +69,7 @@ class Attempt(Struct, eq=False, gc=False):
 
     def skips_stage(self, stage_index: int) -> bool:
         last_index = self.options.last_stage_index if self.options else None
-        return self.role == "control" and last_index is not None and stage_index > last_index
+        return self.role == "canary" and last_index is not None and stage_index > last_index
 
 
 class InputLimits(Struct):
@@ -287,7 +287,7 @@ class Dataflow:
                 hosts = attempt.hosts
                 host = hosts.get(target_index, attempt.writer) if hosts else attempt.writer
                 is_finished = target_index == self._context.write_index and host == own_peer
-                if attempt.role == "control" and is_finished:
+                if attempt.role == "canary" and is_finished:
                     discarded.append(segment)
                 elif attempt.prefix and is_finished:
                     segments_by_host[host] += self._extend_prefix(attempt.prefix, segment)
@@ -314,7 +314,7 @@ class Dataflow:
                 destination = relay or Destination(host.worker_id, host.address, target_index)
                 self.outboxes[destination].extend(converging)
         if discarded:
-            self._discard_control_rows(discarded)
+            self._discard_canary_rows(discarded)
 
     def set_paused_paths(self, target_index: int, paths: dict[int, SegmentPath | None]) -> None:
         """Change `paused_paths`, and route the queued segments of those attempts again."""
@@ -444,7 +444,7 @@ class Dataflow:
         self.release_segments(surplus)
         return ready
 
-    def _discard_control_rows(self, segments: list[Segment]) -> None:
+    def _discard_canary_rows(self, segments: list[Segment]) -> None:
         self.release_segments(segments)
         for segment in segments:
             self.attempts[segment.attempt_id].has_rows |= segment.row_count > 0

@@ -10,7 +10,7 @@ from pyroaring import BitMap
 
 from headrace.batch.framing import frame_values
 from headrace.protocol.messages.control import (
-    CONTROL_ROLES,
+    CANARY_ROLES,
     REPLAY_ROLES,
     AttemptOptions,
     AttemptRole,
@@ -29,7 +29,7 @@ from headrace.protocol.messages.segment import Segment
 from headrace.units import KIB, MIB
 from headrace.worker.commands import WriteArena
 from headrace.worker.context import RunContext
-from headrace.worker.execution.attempts.controls import ControlQueue
+from headrace.worker.execution.attempts.canaries import CanaryQueue
 from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
 from headrace.worker.execution.attempts.large_rows import (
     ROW_COPY_COUNT,
@@ -90,7 +90,7 @@ class LeaseBuffer:
         self._urgent_roles: dict[int, AttemptRole] = {}
         # The options of those that have any.
         self._options: dict[int, AttemptOptions] = {}
-        self.controls = ControlQueue(context)
+        self.canaries = CanaryQueue(context)
         self.large_rows = LargeRowLoader(context, flow)
         self._waiting_positions = BitMap()
         # Set when the last heartbeat is outdated, so that the coordinator needs another at once.
@@ -115,9 +115,9 @@ class LeaseBuffer:
         return self._waiting_positions
 
     def register_inputs(self, held_positions: BitMap) -> None:
-        """Claim all inputs on a new connection, which has no standing request and no controls."""
+        """Claim all inputs on a new connection, which has no standing request and no canaries."""
         context = self._context
-        self.controls.forget_requests()
+        self.canaries.forget_requests()
         self.large_rows.cancel_request()
         self._request, self._unconfirmed_ids = None, set(self._attempt_ids.values())
         positions = BitMap([*self.unstarted, *self._attempt_ids]) | held_positions
@@ -131,7 +131,7 @@ class LeaseBuffer:
         ):
             self._start_large_row(loaded)
             return
-        if not (records := self.controls.claim_records(records)):
+        if not (records := self.canaries.claim_records(records)):
             return
         is_ending = self._request is not None and len(records) < self._request.count
         self._request, excess_positions = None, []
@@ -224,46 +224,46 @@ class LeaseBuffer:
 
     def start_attempts(self) -> bool:
         """Queue urgent inputs, or a task for the first stage if it has none. Return if it did."""
-        context, pool, controls = self._context, self._pool, self.controls
+        context, pool, canaries = self._context, self._pool, self.canaries
         if context.is_draining:
-            controls.drop_unstarted()
+            canaries.drop_unstarted()
             return False
-        if not (controls.unstarted or self.unstarted) or pool is None or self._writer is None:
+        if not (canaries.unstarted or self.unstarted) or pool is None or self._writer is None:
             return False
-        is_urgent = bool(controls.unstarted) or next(iter(self.unstarted)) in self._urgent_roles
-        is_full = not controls.unstarted and len(self._attempt_ids) > context.max_attempt_count
+        is_urgent = bool(canaries.unstarted) or next(iter(self.unstarted)) in self._urgent_roles
+        is_full = not canaries.unstarted and len(self._attempt_ids) > context.max_attempt_count
         if (pool.queue and not is_urgent) or pool.is_throttled or is_full or self._lacks_host:
             return False
-        is_control = bool(controls.unstarted)
-        first = controls.unstarted[0].record if is_control else next(iter(self.unstarted.values()))
-        if is_row_omitted(first) and (is_control or first.position not in self._attempt_ids):
+        is_canary = bool(canaries.unstarted)
+        first = canaries.unstarted[0].record if is_canary else next(iter(self.unstarted.values()))
+        if is_row_omitted(first) and (is_canary or first.position not in self._attempt_ids):
             if not self.large_rows.request_row(first) and pool.is_worker_idle():
                 self._flow.denied_bytes = ROW_COPY_COUNT * first.size_bytes
             return False
-        if is_control:
-            return self._start_records(pool, self._writer, [first], is_control=True)
+        if is_canary:
+            return self._start_records(pool, self._writer, [first], is_canary=True)
         records = self._take_inputs(pool.batch_rows, is_urgent=is_urgent)
-        return not records or self._start_records(pool, self._writer, records, is_control=False)
+        return not records or self._start_records(pool, self._writer, records, is_canary=False)
 
     def _start_large_row(self, record: InputRecord) -> None:
         """Move the row to the arena at once, or else drop it. It can be requested again."""
-        pool, writer, controls = self._pool, self._writer, self.controls.unstarted
+        pool, writer, canaries = self._pool, self._writer, self.canaries.unstarted
         if pool is None or writer is None or self._lacks_host or self._context.is_draining:
             return
-        if controls and controls[0].record.position == record.position:
-            self._start_records(pool, writer, [record], is_control=True)
+        if canaries and canaries[0].record.position == record.position:
+            self._start_records(pool, writer, [record], is_canary=True)
         elif record.position not in self._attempt_ids and self._remove_input(record.position):
-            self._start_records(pool, writer, [record], is_control=False)
+            self._start_records(pool, writer, [record], is_canary=False)
 
     def _start_records(
-        self, pool: Pool, writer: Peer, records: list[InputRecord], *, is_control: bool
+        self, pool: Pool, writer: Peer, records: list[InputRecord], *, is_canary: bool
     ) -> bool:
         """Queue an attempt for each of `records`. Return False if the arena has no room."""
-        context, controls = self._context, self.controls
+        context, canaries = self._context, self.canaries
         frames = [frame_values(record.row) for record in records]
         data = b"".join(frames)
         if (block := context.ledger.allocate_block(len(data))) is None:
-            self._defer_inputs(pool, [] if is_control else records, len(data))
+            self._defer_inputs(pool, [] if is_canary else records, len(data))
             return False
         context.emit(WriteArena(block, data))
         segments = []
@@ -271,8 +271,8 @@ class LeaseBuffer:
         for record, frame in zip(records, frames, strict=True):
             attempt_id, position = context.generate_id(), record.position
             attempt = Attempt(attempt_id, position, writer, record)
-            if is_control:
-                request = controls.start_control(attempt_id)
+            if is_canary:
+                request = canaries.start_canary(attempt_id)
                 attempt.role, attempt.options = request.role, request.options
             else:
                 attempt.role = self._urgent_roles.get(position, "ordinary")
@@ -303,7 +303,7 @@ class LeaseBuffer:
     @property
     def _lacks_host(self) -> bool:
         """Whether the next attempt has no worker for some stage. A replay names its own."""
-        if self.controls.unstarted and self.controls.unstarted[0].is_replay:
+        if self.canaries.unstarted and self.canaries.unstarted[0].is_replay:
             return False
         return self._is_paused or None in self._flow.assigned_hosts.values()
 
@@ -351,7 +351,7 @@ class LeaseBuffer:
     def _defer_inputs(self, pool: Pool, records: list[InputRecord], size_bytes: int) -> None:
         """Put back inputs for which the arena has no room, except one that can never fit.
 
-        `records` is empty if the block was for a control.
+        `records` is empty if the block was for a canary.
         """
         if pool.is_worker_idle():
             # A block exceeds `_MAX_BLOCK_BYTES` only if it has a single input.
@@ -360,7 +360,7 @@ class LeaseBuffer:
             elif records:
                 self._report_large_row(pool, records.pop(), size_bytes)
             else:
-                self.controls.drop_unstarted()
+                self.canaries.drop_unstarted()
         for record in reversed(records):
             self._push_input(_omit_row(record) if len(record.row) > _MAX_BLOCK_BYTES else record)
 
@@ -372,8 +372,8 @@ class LeaseBuffer:
             if (record := attempt.record) is None:
                 continue
             result = attempt.failure or shared_result
-            if attempt.role in CONTROL_ROLES:
-                self.controls.record_result(attempt.attempt_id, result)
+            if attempt.role in CANARY_ROLES:
+                self.canaries.record_result(attempt.attempt_id, result)
                 continue
             del self._attempt_ids[record.position]
             role = self._urgent_roles.pop(record.position, "urgent")
@@ -426,7 +426,7 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
     """
     for queue in reversed(flow.queues[: min(flow.first_user_index + 1, context.write_index)]):
         for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
-            if attempt.record and attempt.record.row and attempt.role not in CONTROL_ROLES:
+            if attempt.record and attempt.record.row and attempt.role not in CANARY_ROLES:
                 yield attempt
 
 

@@ -5,8 +5,8 @@ import math
 from headrace.protocol.messages.control import AttemptRole
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
 
-# A control that fails in an executor with this much suspicion replaces it. Any other failure since
-# the executor's latest success adds all of it, and a failed control, as in an outage, adds 1.
+# A canary that fails in an executor with this much suspicion replaces it. Any other failure since
+# the executor's latest success adds all of it, and a failed canary, as in an outage, adds 1.
 _MAX_SUSPICION = 7
 _MIN_RESTART_S = 0.2
 _MAX_RESTART_S = 10.0
@@ -18,7 +18,7 @@ class ExecutorReplacement:
         self.output_time_s: float | None = None
         # By executor id: its suspicion, and the time of its latest failure.
         self._suspicions: dict[int, tuple[int, float]] = {}
-        # The error types that an executor took for harmless, until a control had them too.
+        # The error types that an executor took for harmless, until a canary had them too.
         self._sticky_types: set[str] = set()
         self._has_constructed = False
         self._construction_failure_s: float | None = None
@@ -26,13 +26,13 @@ class ExecutorReplacement:
     def verify_health(
         self, executor_id: int, failure: Failure, role: AttemptRole, now_s: float
     ) -> bool:
-        """Return whether the executor was healthy. If not, a control or probe must replace it."""
+        """Return whether the executor was healthy. If not, a canary or probe must replace it."""
         suspicion, previous_s = self._suspicions.get(executor_id, (0, now_s))
         if failure.success_age_s is not None and now_s - failure.success_age_s > previous_s:
             suspicion = 0
-        is_suspect, is_control = suspicion >= _MAX_SUSPICION, role == "control"
-        self._suspicions[executor_id] = suspicion + (1 if is_control else _MAX_SUSPICION), now_s
-        if not is_control:
+        is_suspect, is_canary = suspicion >= _MAX_SUSPICION, role == "canary"
+        self._suspicions[executor_id] = suspicion + (1 if is_canary else _MAX_SUSPICION), now_s
+        if not is_canary:
             is_sticky = is_suspect and failure.error_type in self._sticky_types
             return failure.is_executor_healthy and not is_sticky
         if not is_suspect:  # No input can have broken this executor, so the stage is down.

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 from itertools import chain, islice
 
 from headrace.batch.sequence import is_last_path
-from headrace.protocol.messages.control import CONTROL_ROLES
+from headrace.protocol.messages.control import CANARY_ROLES
 from headrace.protocol.messages.executor import GrantBlock, RunTask, TaskDone
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.peer import LINK_LOST
@@ -397,10 +397,8 @@ class Pool(ABC):
         if flow.expedited_ids:
             ids = flow.expedited_ids.intersection([segment.attempt_id for segment in segments])
             task.is_retry = bool(ids)
-            task.control_ids = tuple(key for key in ids if flow.attempts[key].role in CONTROL_ROLES)
-            task.replay_ids = tuple(
-                k for k in task.control_ids if flow.attempts[k].role != "control"
-            )
+            task.canary_ids = tuple(key for key in ids if flow.attempts[key].role in CANARY_ROLES)
+            task.replay_ids = tuple(k for k in task.canary_ids if flow.attempts[k].role != "canary")
             task.retry_timeouts_s = {
                 key: options.retry_timeout_s
                 for key in ids

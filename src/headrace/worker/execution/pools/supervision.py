@@ -252,7 +252,7 @@ class Supervision:
             executor.status.failed_attempt_id in (NO_ATTEMPT, *attempt_ids)
         )
         attempt = self._flow.attempts.get(attempt_ids[0])
-        if not is_healthy and attempt and attempt.role in ("control", "probe"):
+        if not is_healthy and attempt and attempt.role in ("canary", "probe"):
             self._flow.settle_attempts(attempt_ids, "retry")
             return True
         stage_name = self.get_stage_name(executor)
@@ -320,7 +320,7 @@ class Supervision:
         is_healthy = not pool.runs_user_code or pool.replacement.verify_health(
             executor.executor_id, failure, attempt.role, self._context.now_s
         )
-        if not is_healthy and attempt.role in ("control", "probe"):
+        if not is_healthy and attempt.role in ("canary", "probe"):
             executor.retire()  # The attempt starts again, in another executor.
         elif attempt.failure is None:
             worker_id = self._context.spec.worker_id
@@ -456,7 +456,7 @@ class Supervision:
 
     def _discard_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
         if result == "done" and self._flow.isolated_positions:
-            positions = {attempt.position for attempt in attempts if attempt.role != "control"}
+            positions = {attempt.position for attempt in attempts if attempt.role != "canary"}
             self._flow.isolated_positions -= positions
             self._flow.unbatched_positions -= positions
         unfinished = {item.attempt_id: item for item in attempts if item.may_have_unwritten_rows}

@@ -1,4 +1,4 @@
-"""Leases controls: attempts at committed inputs, whose output is not committed again."""
+"""Leases canaries: attempts at committed inputs, whose output is not committed again."""
 
 import itertools
 from collections import deque
@@ -11,17 +11,17 @@ from pyroaring import BitMap
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.messages.control import (
     AttemptOptions,
-    ControlResult,
-    ControlRole,
-    ReportControls,
+    CanaryResult,
+    CanaryRole,
+    ReportCanaries,
 )
 from headrace.protocol.messages.outcome import Bundle
 
-# Takes the result of each control by position, and the time.
-ResultHandler = Callable[[dict[int, ControlResult], float], None]
+# Takes the result of each canary by position, and the time.
+ResultHandler = Callable[[dict[int, CanaryResult], float], None]
 
 _RECENT_OUTPUT_COUNT = 64
-# A search for controls runs up to this many at once, and ends after this many in all.
+# A search for canaries runs up to this many at once, and ends after this many in all.
 _MAX_GROUP_COUNT, _MAX_SEARCHED_COUNT = 256, 4096
 
 
@@ -31,7 +31,7 @@ class _Group(NamedTuple):
     handle_results: ResultHandler
 
 
-class ControlLeases:
+class CanaryLeases:
     """`outputs` are the positions that this job or an earlier one has committed."""
 
     def __init__(self, scheduler: Scheduler, earlier_outputs: BitMap) -> None:
@@ -53,27 +53,27 @@ class ControlLeases:
     def has_recent_outputs(self) -> bool:
         return bool(self._recent_outputs)
 
-    def select_controls(self, count: int, fallback: BitMap) -> BitMap:
+    def select_canaries(self, count: int, fallback: BitMap) -> BitMap:
         """Return up to `count` random outputs: the smallest recent ones, or else of `fallback`."""
         smallest = sorted(self._recent_outputs)[: 2 * count]
         candidates = BitMap(position for _, position in smallest) or fallback
         ranks = self._random.sample(range(len(candidates)), min(count, len(candidates)))
         return BitMap(candidates[rank] for rank in ranks)
 
-    def lease_controls(
+    def lease_canaries(
         self,
         worker_id: str,
         positions: BitMap,
         handle_results: ResultHandler,
-        role: ControlRole = "control",
+        role: CanaryRole = "canary",
         options: AttemptOptions | None = None,
     ) -> None:
         """Run the inputs at `positions` on the worker, and call `handle_results` exactly once."""
         group_id = next(self._group_ids)
         self._groups[group_id] = _Group(worker_id, positions, handle_results)
-        self._scheduler.grant_controls(worker_id, group_id, positions, role, options)
+        self._scheduler.grant_canaries(worker_id, group_id, positions, role, options)
 
-    def handle_report(self, worker_id: str, report: ReportControls, time_s: float) -> None:
+    def handle_report(self, worker_id: str, report: ReportCanaries, time_s: float) -> None:
         group = self._groups.get(report.group_id)
         if group and group.worker_id == worker_id:
             del self._groups[report.group_id]
@@ -86,36 +86,36 @@ class ControlLeases:
                 group.handle_results(dict.fromkeys(group.positions, "lost"), time_s)
 
 
-class ControlSearch:
-    """Finds controls that reach one stage, while the run has committed no rows of its own.
+class CanarySearch:
+    """Finds canaries that reach one stage, while the run has committed no rows of its own.
 
     An earlier output may have no rows, or its source may have been deleted.
     """
 
-    def __init__(self, controls: ControlLeases) -> None:
-        self._controls = controls
+    def __init__(self, canaries: CanaryLeases) -> None:
+        self._canaries = canaries
         self._reaching, self._unreaching = BitMap(), BitMap()
 
     @property
     def is_running(self) -> bool:
-        controls = self._controls
+        canaries = self._canaries
         return not (
-            controls.has_recent_outputs
+            canaries.has_recent_outputs
             or self._reaching
             or len(self._unreaching) >= _MAX_SEARCHED_COUNT
-            or controls.outputs <= self._unreaching
+            or canaries.outputs <= self._unreaching
         )
 
-    def select_controls(self, count: int) -> BitMap:
-        """Return `count` controls or, during the search, as many as it has tried."""
-        controls = self._controls
+    def select_canaries(self, count: int) -> BitMap:
+        """Return `count` canaries or, during the search, as many as it has tried."""
+        canaries = self._canaries
         if self.is_running:
             count = min(max(count, len(self._unreaching)), _MAX_GROUP_COUNT)
-        positions = controls.select_controls(count, self._reaching)
-        if len(positions) < count and not controls.has_recent_outputs:
-            untried = controls.outputs - self._unreaching - self._reaching
-            fallback = untried if untried or positions else controls.outputs
-            positions |= controls.select_controls(count - len(positions), fallback)
+        positions = canaries.select_canaries(count, self._reaching)
+        if len(positions) < count and not canaries.has_recent_outputs:
+            untried = canaries.outputs - self._unreaching - self._reaching
+            fallback = untried if untried or positions else canaries.outputs
+            positions |= canaries.select_canaries(count - len(positions), fallback)
         return positions
 
     def record_result(self, position: int, *, has_reached: bool) -> None:

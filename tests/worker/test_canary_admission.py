@@ -20,4 +20,4 @@ def test_replay_starts_on_a_worker_that_is_at_its_attempt_limit():
         return sum(isinstance(c, WriteArena) for c in state.handle_events([message, lease], 0))
 
     assert [count_starts(control.ExpediteInputs("run", BitMap([i]))) for i in (0, 1)] == [1, 0]
-    assert count_starts(control.StartControls("run", 0, BitMap([2]), "replay")) == 1
+    assert count_starts(control.StartCanaries("run", 0, BitMap([2]), "replay")) == 1
