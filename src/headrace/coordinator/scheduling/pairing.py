@@ -26,6 +26,8 @@ DYNAMIC_PAIR_TIMEOUT_S = 5.0
 # so they take a constant share of the CPU however many workers join or leave.
 IMMEDIATE_UPDATE_WORKER_COUNT = 32
 UPDATE_DELAY_PER_WORKER_S = 0.0005
+# If a smaller share of a stage's workers has recently lost an executor, few spares would be used.
+_MIN_CRASHING_SHARE = 0.05
 
 
 class Pairing:
@@ -135,6 +137,7 @@ class Pairing:
         peers = {key: Peer(key, spec.address) for key, spec in self._membership.workers.items()}
         writer_count = len(self._membership.workers_by_stage[-1])
         age_s = compute_min_bundle_age(writer_count, is_ending=is_ending)
+        crashing_indexes = self._find_crashing_indexes()
         for worker_id, targets in peer_ids.items():
             writer_ids = self._writers.get(worker_id, [worker_id])
             previous = self._sent.get(worker_id)
@@ -156,10 +159,16 @@ class Pairing:
                 transient_errors=self._transient_errors,
                 disabled_indexes=self._limits.get_disabled_indexes(worker_id),
                 is_paused=self._is_paused,
+                crashing_indexes=crashing_indexes,
             )
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment
                 self._outbox.send_message(worker_id, assignment)
+
+    def _find_crashing_indexes(self) -> frozenset[int]:
+        counts = Counter(i for item in self._heartbeats.values() for i in item.crashing_indexes)
+        workers = self._membership.workers_by_stage
+        return frozenset(i for i in counts if counts[i] >= _MIN_CRASHING_SHARE * len(workers[i]))
 
     def _expire_pairs(self, pairs: dict[str, dict[str, float]], time_s: float) -> bool:
         """Remove the pairs that are too old or lack a member; return whether there were any."""

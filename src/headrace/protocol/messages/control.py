@@ -69,6 +69,9 @@ class AttemptOptions(Struct, frozen=True, array_like=True):
     # For a fresh replay: the workers that replace their executors, once for each `renewal_id`.
     renewed_worker_ids: tuple[str, ...] = ()
     renewal_id: int = 0
+    # The index of a stage that the input has crashed or stalled. Its rows there are suspects:
+    # see `worker/execution/pools/suspects.py`. `timeout_stage_index` implies it.
+    suspect_stage_index: int | None = None
 
 
 class Admission(Struct, frozen=True, array_like=True):
@@ -117,8 +120,11 @@ class Heartbeat(RunMessage):
     logs: list[LogRecord]
     # All inputs of the worker await only their upload, which is making progress.
     is_flushing: bool = False
-    # Inputs whose current step seems to hang.
+    # Inputs whose current call seems to hang on this worker, and the stage index of each.
     stalled_positions: tuple[int, ...] = ()
+    stalled_stage_indexes: tuple[int, ...] = ()
+    # The stages that have recently lost an executor to a crash or a hang on this worker.
+    crashing_indexes: frozenset[int] = frozenset()
     gains: PlanGains | None = None
     # Inputs that will not start before the next heartbeat, and so cannot have killed the worker.
     waiting_positions: BitMap | None = None
@@ -347,6 +353,8 @@ class AssignPeers(RunMessage):
     # A stage has only workers that await their check. Rows that wait for it would block those
     # checks, so all attempts but replays start again afterwards.
     is_paused: bool = False
+    # The stages that are in `Heartbeat.crashing_indexes` so often that a spare executor pays.
+    crashing_indexes: frozenset[int] = frozenset()
 
 
 class CloseLinks(RunMessage):

@@ -45,6 +45,8 @@ class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=F
     row_index: int | None = None
     # For a crash of an async stage: the start and stop index of the rows whose calls were running.
     running_rows: tuple[int, int] = (0, 0)
+    # For a timeout: the call has used the CPU throughout, so it has not waited for a service.
+    is_cpu_bound: bool = False
 
     @property
     def may_be_temporary(self) -> bool:
