@@ -1,0 +1,26 @@
+"""How a built-in decoder offers to split a long input. The engine chooses the parts."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+
+class RowSplit(NamedTuple):
+    """The output of one row as consecutive units, such as GOPs. The row alone determines them.
+
+    Attributes:
+        costs_s: The estimated CPU time that each unit takes to decode.
+        row_counts: The output rows of each unit.
+        build_part: Returns a small, picklable row whose output is that of the units from `start`
+            to `stop`. The engine may combine the outputs of any ranges that cover each unit once.
+    """
+
+    costs_s: Sequence[float]
+    row_counts: Sequence[int]
+    build_part: Callable[[int, int], dict[str, Any]]
+
+
+class SplitMismatchError(Exception):
+    """Raised by a part that has found that the parts may not give the output of the whole row.
+
+    All rows and stored parts of the input are discarded, and it starts again unsplit.
+    """
