@@ -9,10 +9,12 @@ import sqlite3
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 import uuid
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import deltalake
@@ -223,6 +225,54 @@ def test_file_that_a_constructor_touches_is_observed(run_job, weights_path):
     weights_path.write_text("2")
 
     with expect_refusal("weights"):
+        run_job(hr.from_items(range(3)).map(stage))
+
+
+@pytest.mark.parametrize("build", [build_model, build_lazy_model])
+def test_file_that_is_touched_throughout_a_job_is_observed(run_job, weights_path, build):
+    def touch_file():
+        while not stop_event.wait(0.001):
+            os.utime(weights_path)
+
+    def write_weights(value):
+        weights_path.write_bytes(value * 32_000_000)
+
+    stage, stop_event = build(lambda: weights_path.open().close()), threading.Event()
+    write_weights(b"1")
+    run_job(hr.from_items(range(2)).map(stage))
+    with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
+        stack.callback(stop_event.set)
+        pool.submit(touch_file)
+        assert run_job(hr.from_items(range(3)).map(stage)).committed_count == 1
+        write_weights(b"2")
+        with expect_refusal("weights"):
+            run_job(hr.from_items(range(4)).map(stage))
+
+
+def test_file_that_is_still_empty_at_its_open_is_observed(run_job, tmp_path, weights_path):
+    def load_weights():
+        directory = Path(tempfile.mkdtemp(dir=tmp_path))
+        os.mknod(directory / "weights")
+        (link := directory / "current").symlink_to(directory)
+        with (link / "weights").open():  # It gets its content as if from another process.
+            link.unlink()
+            link.symlink_to(tmp_path)
+
+    run_job(hr.from_items(range(2)).map(stage := build_model(load_weights)))
+    assert run_job(hr.from_items(range(3)).map(stage)).committed_count == 1
+    weights_path.write_text("2")
+
+    with expect_refusal("weights"):
+        run_job(hr.from_items(range(4)).map(stage))
+
+
+def test_code_that_a_constructor_touches_is_observed(run_job, tmp_path):
+    (path := tmp_path / "settings.py").write_text("SCALE = 1")
+    stage = build_model(lambda: (os.utime(path), runpy.run_path(path)))
+    run_job(hr.from_items(range(2)).map(stage))
+    path.write_text("SCALE = 2")
+
+    with expect_refusal("settings.py"):
         run_job(hr.from_items(range(3)).map(stage))
 
 

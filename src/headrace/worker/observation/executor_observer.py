@@ -33,7 +33,7 @@ _WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
 _MAX_ROW_FILE_BYTES = 4 * GIB
 _BYTECODE_PATTERN = re.compile(rb"__pycache__/([^/.]+)\.[^/]+\.pyc$")
 # Such files are generated for a compiler or by a local server, and differ between executors.
-_SCRATCH_SUFFIXES = (".c", ".cpp", ".cu", ".h", ".hpp", ".i", ".o", ".py", ".s", ".log", ".pid")
+_SCRATCH_SUFFIXES = (".c", ".cpp", ".cu", ".h", ".hpp", ".i", ".o", ".s", ".log", ".pid")
 
 
 class RunningInput(NamedTuple):
@@ -218,22 +218,13 @@ class ExecutorObserver:
         # The first stamp of a file that is older than the run shows whether it changes.
         if loaded and not self._run.is_written_in_run(loaded.stamp):
             return
-        is_writable, stamp = bool(file.flags & os.O_ACCMODE), None
-        while (stamp := await self._read_new_stamp(file.path, stamp)) and stamp.size_bytes:
+        stamp = await self._files.read_stamp(file.path)
+        if stamp and (stamp.size_bytes or self._run.is_written_in_run(stamp)):
             digest = asyncio.ensure_future(self._files.compute_digest(file.path, stamp))
+            is_writable = bool(file.flags & os.O_ACCMODE)
             self._loaded_files[key] = _LoadedFile(file.path, stamp, digest, is_writable)
-            # The constructor may delete a new file soon, and others may touch or replace it.
-            if not self._run.is_written_in_run(stamp) or await self._wait_for_digest(digest):
-                return
-            if is_writable or file.path.endswith(_SCRATCH_SUFFIXES):
-                return
-
-    async def _read_new_stamp(self, path: str, previous_stamp: Stamp | None) -> Stamp | None:
-        """Return None if the file is as before, or is growing like a log."""
-        stamp = await self._files.read_stamp(path)
-        if stamp and previous_stamp and stamp.size_bytes != previous_stamp.size_bytes:
-            return None
-        return None if stamp == previous_stamp else stamp
+            if self._run.is_written_in_run(stamp):  # The constructor may delete it soon.
+                await self._wait_for_digest(digest)
 
     def _find_loaded_file(self, normal_path: str) -> _LoadedFile | None:
         files = (self._loaded_files.get((offset, normal_path)) for offset in self._user_offsets)
@@ -259,10 +250,14 @@ class ExecutorObserver:
                 digest = await self._wait_for_digest(loaded.digest)
                 if (role := await self._select_role(loaded, uses_network)) is None:
                     return None
+                digest = digest if loaded.stamp.size_bytes else None
+                if not digest and role == "download":  # Another process was writing or touching it.
+                    digest = await self._read_changing_digest(loaded.path)
                 files += [FileDigest(key[1], digest, role)] if digest else []
         # A later construction may read these, as it does with a warm cache.
+        listed_paths = {file.path for file in files}
         for key, file in list(self._written_files.items()):
-            if key[0] != offset or key in self._loaded_files or file.flags & os.O_APPEND:
+            if key[0] != offset or key[1] in listed_paths or file.flags & os.O_APPEND:
                 continue
             if (stamp := await self._files.read_stamp(file.path)) and stamp.size_bytes:
                 digest = await self._wait_for_digest(self._files.compute_digest(file.path, stamp))
@@ -295,14 +290,18 @@ class ExecutorObserver:
 
     async def _read_digest(self, path: str, observation: Observation) -> str | None:
         """Return None for a scratch file, and for one that is missing or unreadable."""
-        previous_stamp = None
-        while (stamp := await self._files.read_stamp(path)) and stamp != previous_stamp:
-            if self._run.is_scratch_file(observation, stamp):
-                break
-            if digest := await self._wait_for_digest(self._files.compute_digest(path, stamp)):
-                return digest
-            previous_stamp = stamp
-        return None
+        stamp = await self._files.read_stamp(path)
+        if not stamp or self._run.is_scratch_file(observation, stamp):
+            return None
+        digest = await self._wait_for_digest(self._files.compute_digest(path, stamp))
+        return digest or await self._read_changing_digest(path)
+
+    async def _read_changing_digest(self, path: str) -> str | None:
+        """Return None if the file is missing or empty by now."""
+        stamp = await self._files.read_stamp(path)
+        if not (stamp and stamp.size_bytes):
+            return None
+        return await self._wait_for_digest(self._files.compute_unchecked_digest(path, stamp))
 
     async def _check_volatile_file(self, file: OpenedFile) -> None:
         observation = describe_file(self._first_index + file.stage_offset, file.name)

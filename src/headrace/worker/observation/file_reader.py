@@ -91,18 +91,30 @@ class FileReader:
                 self._digests.popitem(last=False)
         return digest
 
+    async def compute_unchecked_digest(self, path: str, stamp: Stamp) -> str | None:
+        """Return the digest of a file that is changing, up to about the size of `stamp`.
+
+        It is right if only the file's times change. Otherwise it may match no version of the file,
+        which refuses a job but mixes no rows.
+        """
+        hash_file = partial(self._hash_file, path, stamp, allows_changes=True)
+        return await asyncio.wrap_future(self._digest_pool.submit(hash_file))
+
     def close(self) -> None:
         self._is_closed = True
         self._metadata_pool.shutdown(wait=False, cancel_futures=True)
         self._digest_pool.shutdown(wait=False, cancel_futures=True)
 
-    def _hash_file(self, path: str, stamp: Stamp) -> str | None:
+    def _hash_file(self, path: str, stamp: Stamp, *, allows_changes: bool = False) -> str | None:
         digest, buffer = hashlib.sha256(), memoryview(bytearray(_BLOCK_BYTES))
         try:
             # The path may name a pipe by now.
             with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as file:
-                while _read_stamp(file.fileno()) == stamp and not self._is_closed:
-                    if not (size_bytes := file.readinto(buffer)):
+                while not self._is_closed and (current_stamp := _read_stamp(file.fileno())):
+                    if current_stamp != stamp and not allows_changes:
+                        break
+                    has_grown = allows_changes and file.tell() > stamp.size_bytes
+                    if has_grown or not (size_bytes := file.readinto(buffer)):
                         return digest.hexdigest()[:32]
                     digest.update(buffer[:size_bytes])
                     self._progress_s = time.monotonic()
