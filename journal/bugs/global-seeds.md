@@ -30,11 +30,15 @@ analysis tells them apart. So the rejected refusal was adopted, in a narrow form
 The remedy is one line, `seed(0)` or `seed()`. A random warm-up in a seeded script needs it too. None of 14 imports and model loaders that were tried draws. Applying the seed, as the runner-up, makes names collide.
 
 After a draw, the state of `random` no longer shows whether it came from a seed. Counting every used generator as seeded would refuse a script because a library has drawn a retry delay. So the package
-records the state when it is imported, and a generator counts as unseeded if that state has no seed and leads to the current one. numpy discards its `SeedSequence` in `seed`. The executor uses the same two tests.
+records the state when it is imported, and a generator counts as unseeded if that state has no seed and leads to the current one. numpy discards its `SeedSequence` in `seed`.
 
 **Failed attempt.** The executor first replaced the two `seed` functions to record their calls. An independent test showed that a module with `from numpy.random import seed` kept the replacement, and then differed from the client's.
 
-**Limit.** The seed of torch does not apply if torch is first imported in the constructor. A name that a constructor draws from torch is not unique. A constructor passes if it sets its seed only after a draw, or draws over 8 million floats from `random`.
+**Fix for a seed after a draw.** The executor used those two tests too, at the constructor's end, so a later seed hid a draw, and so did 8 million draws. It now watches the objects behind the global
+functions instead: `random`'s generator gets a class that intercepts `seed` and `setstate` below the bound methods, and numpy gets a bit generator that does. Each seed first compares the state with the last unseeded one.
+That also finds a draw after a temporary seed has been undone.
+
+**Limit.** The seed of torch does not apply if torch is first imported in the constructor. A name that a constructor draws from torch is not unique.
 Draws in calls are never seeded, also those for weights that a function creates lazily: they cannot be told from an augmentation, which must differ between executors. The guarantees state that.
 
 **Test.** `tests/executor/test_seeding.py`.

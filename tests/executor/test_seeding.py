@@ -95,11 +95,35 @@ def test_constructor_that_sets_a_seed_may_draw(run_executors, seed, is_equal):
     assert (first["name"] == second["name"], first["w"] == second["w"]) == (is_equal, is_equal)
 
 
-@pytest.mark.xfail(reason="the later seed hides the draw", strict=True, raises=AssertionError)
-def test_constructor_that_draws_before_it_sets_a_seed_is_refused(run_executors):
-    first, second = run_executors("self.w = np.random.random(); np.random.seed(0)")
+@pytest.mark.parametrize(
+    "constructor",
+    [
+        "self.w = np.random.random(); np.random.seed(0)",
+        "self.w = random.random(); random.seed(0)",
+        "s = np.random.get_state(); np.random.seed(0); np.random.set_state(s); np.random.random()",
+        "s = random.getstate(); random.seed(0); random.setstate(s); random.random()",
+    ],
+)
+def test_constructor_that_draws_while_its_seed_does_not_apply_is_refused(
+    run_executors, constructor
+):
+    message, _ = run_executors(constructor)
 
-    assert isinstance(first, str) or first["w"] == second["w"]
+    assert ".seed(SEED) at the start of the constructor" in message
+
+
+def test_constructor_may_draw_under_a_temporary_seed_and_pickle_the_generators(run_executors):
+    constructor = (
+        "states = random.getstate(), np.random.get_state(); random.seed(0); np.random.seed(0); "
+        "self.w = pickle.loads(pickle.dumps((random.random, np.random.mtrand._rand.random))); "
+        "self.w = [draw() for draw in (*self.w, random.random, np.random.random)]; "
+        "random.setstate(states[0]); np.random.set_state(states[1])"
+    )
+
+    first, second = run_executors(constructor)
+
+    assert first["w"] == second["w"] == first["w"][:2] * 2
+    assert first["call_value"] != second["call_value"]
 
 
 def test_constructor_may_set_the_seeds_with_a_helper_of_a_module(run_executors, tmp_path):

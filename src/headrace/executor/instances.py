@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import ExitStack
 from typing import Any, NamedTuple
 
 from headrace.batch.class_state import ClassState
@@ -20,13 +20,14 @@ class StageInstance(NamedTuple):
 
 def construct_instance(stage: StageSpec) -> StageInstance:
     class_state = ClassState()
-    with class_state.record_classes():
-        detector = DrawDetector(stage.seeded_modules)
+    with class_state.record_classes(), ExitStack() as stack:
+        detectors = [DrawDetector(name) for name in stage.seeded_modules]
         factory = load_factory(stage)
-        is_seeded = stage.torch_state and "torch" in sys.modules
-        seeding = apply_torch_state(stage.torch_state) if is_seeded else nullcontext()
-        with seeding, detector.check_constructor():
-            return StageInstance(factory(), class_state.activate_classes)
+        if stage.torch_state and "torch" in sys.modules:
+            stack.enter_context(apply_torch_state(stage.torch_state))
+        for detector in detectors:
+            stack.enter_context(detector.check_constructor())
+        return StageInstance(factory(), class_state.activate_classes)
 
 
 def may_remember_rows(stage: StageSpec, instance: StageInstance) -> bool:

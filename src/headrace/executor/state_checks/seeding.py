@@ -1,57 +1,105 @@
 """The script's seeds and a stage's constructor. See journal/bugs/global-seeds.md."""
 
+import _random
 import pickle
 import random
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext, suppress
 from typing import Any
 
 import numpy.random
 
 from headrace.errors import ConfigurationError
-from headrace.random_state import is_reached_by_draws
 
-# Its type stubs lack the accessors of the global bit generator.
+# The type stubs lack the objects behind the global functions.
+_RANDOM: Any = random
 _NUMPY_RANDOM: Any = numpy.random
 
 
+class _SeedHook(_random.Random):
+    """It follows `random.Random` in the method order, since modules may hold its bound methods."""
+
+    watch_seed: Any = nullcontext
+
+    def seed(self, value: object = None) -> None:
+        with self.watch_seed():
+            super().seed(value)
+
+    def setstate(self, state: Any) -> None:
+        with self.watch_seed():
+            super().setstate(state)
+
+
+class _WatchedRandom(random.Random, _SeedHook):  # type: ignore[misc]
+    pass
+
+
+class MT19937(_NUMPY_RANDOM.MT19937):  # type: ignore[misc]
+    """numpy requires this name of the global bit generator."""
+
+    watch_seed: Any = nullcontext
+
+    def _legacy_seeding(self, value: object) -> None:
+        with self.watch_seed():
+            super()._legacy_seeding(value)
+
+    def __setattr__(self, name: str, value: object) -> None:
+        with self.watch_seed():
+            super().__setattr__(name, value)
+
+
 class DrawDetector:
-    """Refuses a constructor that draws from a global generator which only the script has seeded.
+    """Refuses a constructor that draws from a global generator while that has no seed here.
 
     A draw may be a weight, which must be equal in all executors, or a name, which must differ.
     Create it before the stage's modules are imported, because they may set a seed too.
     """
 
-    def __init__(self, module_names: tuple[str, ...]) -> None:
-        self._module_names = module_names
-        self._random_state = random.getstate()
-        if "numpy.random" in module_names:  # This gives it a `seed_seq`, which `seed` discards.
-            bit_generator = type(_NUMPY_RANDOM.get_bit_generator())()
-            bit_generator.state = _NUMPY_RANDOM.get_bit_generator().state
-            _NUMPY_RANDOM.set_bit_generator(bit_generator)
+    def __init__(self, module_name: str) -> None:
+        self._module_name = module_name
+        if module_name == "random":
+            self._generator = _RANDOM._inst
+            self._generator.__class__ = _WatchedRandom
+        else:
+            self._generator = MT19937()
+            with suppress(ValueError):  # An earlier stage may have set another kind of generator.
+                self._generator.state = _NUMPY_RANDOM.get_bit_generator().state
+            _NUMPY_RANDOM.set_bit_generator(self._generator)
+        self._unseeded_state = self._read_state()
+        self._is_seeded = self._has_drawn = False
+        self._generator.watch_seed = self._watch_seed
 
     @contextmanager
     def check_constructor(self) -> Iterator[None]:
-        states = {name: _read_state(name) for name in self._module_names}
+        self._record_draws()
+        self._has_drawn = False
         yield
-        for name, state in states.items():
-            if _read_state(name) != state and not self._has_new_seed(name):
-                raise ConfigurationError(
-                    f"its constructor draws from {name}, which the script has seeded, but that "
-                    f"seed does not reach executors. Call {name}.seed(SEED) at the start of the "
-                    f"constructor for equal values in all executors, or {name}.seed() for "
-                    "distinct ones"
-                )
+        self._record_draws()
+        self._generator.watch_seed = nullcontext
+        if self._has_drawn:
+            name = self._module_name
+            raise ConfigurationError(
+                f"its constructor draws from {name}, which the script has seeded, but that "
+                f"seed does not reach executors. Call {name}.seed(SEED) at the start of the "
+                f"constructor for equal values in all executors, or {name}.seed() for "
+                "distinct ones"
+            )
 
-    def _has_new_seed(self, module_name: str) -> bool:
-        if module_name == "random":
-            return not is_reached_by_draws(self._random_state, random.getstate())
-        return _NUMPY_RANDOM.get_bit_generator().seed_seq is None
+    @contextmanager
+    def _watch_seed(self) -> Iterator[None]:
+        self._record_draws()
+        yield
+        self._is_seeded = self._read_state() != self._unseeded_state
 
+    def _record_draws(self) -> None:
+        if not self._is_seeded:
+            self._has_drawn |= self._read_state() != self._unseeded_state
+            self._unseeded_state = self._read_state()
 
-def _read_state(module_name: str) -> bytes:
-    return pickle.dumps(sys.modules[module_name].random.__self__.__getstate__())
+    def _read_state(self) -> bytes:
+        is_python = self._module_name == "random"
+        return pickle.dumps(self._generator.getstate()[1] if is_python else self._generator.state)
 
 
 @contextmanager
