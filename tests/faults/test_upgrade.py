@@ -61,6 +61,17 @@ def wait_for_exclusion(job):
     return events[0].text
 
 
+@pytest.mark.skipif(sys.version_info[:2] == (3, 11), reason="the saved bytecode runs on it")
+@pytest.mark.timeout(420)
+@pytest.mark.parametrize("release", RELEASES[-1:])
+def test_saved_job_with_other_bytecode_fails_once_no_worker_returns(tmp_path, table):
+    with resume_jobs(tmp_path) as jobs:
+        with pytest.raises(hr.JobFailedError, match=r"minor .* submit the job again"):
+            jobs[0].wait(360)
+
+        assert jobs[0].get_status().error_count == 0
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_unfinished_job_of_an_earlier_release_resumes(tmp_path, table, release):
     if release in RELEASES[2:] and sys.version_info[:2] != (3, 11):

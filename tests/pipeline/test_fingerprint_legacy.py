@@ -89,12 +89,19 @@ def build_job(parts, legacy_digests):
 
 
 def test_unchanged_stage_matches(tmp_path):
-    # The internals of a `ConfigParser` depend on the version of Python, even within 3.11.
-    excused_names = set() if sys.version_info[:3] == (3, 11, 7) else {"library_object"}
-
     refused_names = list_refused_programs(compute_digests(tmp_path))
 
-    assert refused_names - {"modified_attribute"} <= excused_names
+    assert refused_names - {"modified_attribute", "library_object"} == set()
+
+
+@pytest.mark.skipif(
+    sys.version_info < (3, 11, 17) and sys.version_info[:3] != (3, 11, 7),
+    reason="it is unknown which release of Python 3.11 has changed the internals of ConfigParser",
+)
+def test_library_object_matches_only_on_the_python_that_recorded_it(tmp_path):
+    is_refused = "library_object" in list_refused_programs(compute_digests(tmp_path))
+
+    assert is_refused == (sys.version_info[:3] != (3, 11, 7))
 
 
 @pytest.mark.xfail(
