@@ -62,6 +62,7 @@ def wait_for_exclusion(job):
 
 
 @pytest.mark.skipif(sys.version_info[:2] == (3, 11), reason="the saved bytecode runs on it")
+@pytest.mark.slow
 @pytest.mark.timeout(420)
 @pytest.mark.parametrize("release", RELEASES[-1:])
 def test_saved_job_with_other_bytecode_fails_once_no_worker_returns(tmp_path, table):
