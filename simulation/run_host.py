@@ -14,7 +14,6 @@ from headrace.worker import commands, events
 from headrace.worker.state import WorkerState
 from simulation.arena import ArenaContents
 from simulation.efficiency.cores import SUPERVISOR_WEIGHT, Cores, Thread
-from simulation.efficiency.executors import EXECUTOR_CLASSES
 from simulation.executor import Executor
 from simulation.network import Socket
 from simulation.scenario import Row
@@ -51,7 +50,6 @@ class RunHost:
         self._credits: dict[int, dict[int, int]] = {}
         self._is_stopped = False
         self.cores = Cores(worker, worker.spec.cpu_count)
-        # A scenario with costs is run for its timing, and has too many steps to check each.
         self._has_costs = hasattr(worker.world.scenario, "clips")
         self._supervisor, self._supervisor_s = Thread(SUPERVISOR_WEIGHT), 0.0
         self.post_tick()
@@ -65,9 +63,9 @@ class RunHost:
         for command in issued:
             self._execute_command(command)
         self._supervisor_s += _STEP_S
-        if not self._has_costs:
+        if self.worker.world.scenario.checks_invariants:
             self._check_invariants()
-        elif self._supervisor_s > 10 * _STEP_S:
+        if self._has_costs and self._supervisor_s > 10 * _STEP_S:
             self.cores.add_work(self._supervisor, self._supervisor_s)
             self._supervisor_s = 0.0
 
@@ -144,7 +142,7 @@ class RunHost:
             case commands.ReleasePages():
                 pass
             case commands.StartExecutor(executor_id, stages):
-                classes = _EXECUTOR_CLASSES | (EXECUTOR_CLASSES if self._has_costs else {})
+                classes = _EXECUTOR_CLASSES | self.worker.world.scenario.executor_classes
                 executor_class = classes.get(stages[0].kind, RowExecutor)
                 self.executors[executor_id] = executor_class(self, command)
             case commands.KillExecutor(executor_id):

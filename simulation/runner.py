@@ -52,11 +52,11 @@ def run_seed(
             fault_count += 1
             faults_end_s = max(faults_end_s, clock.now_s + duration_s)
             next_fault_step += random.expovariate(1 / _MEAN_FAULT_GAP_STEPS)
-        assert clock.now_s < faults_end_s + PROGRESS_TIMEOUT_S, _describe_stall(cluster)
+        assert clock.now_s < faults_end_s + PROGRESS_TIMEOUT_S, describe_stall(cluster)
     return SeedResult(clock.step_count, fault_count, clock.now_s)
 
 
-def _describe_stall(cluster: Cluster) -> str:
+def describe_stall(cluster: Cluster) -> str:
     world = cluster.world
     finished = world.table.outputs | world.table.errors
     unfinished = {

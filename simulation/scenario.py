@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from random import Random
-from typing import Literal, NamedTuple, get_args
+from typing import Any, ClassVar, Literal, NamedTuple, get_args
 
 from msgspec.structs import replace
 
@@ -79,6 +79,11 @@ class Scenario:
     awaits_idle_workers: bool = True
     # Whether a copy of the first worker that computes wrong rows joins after the first commit.
     has_faulty_worker: bool = False
+    # Whether memory and credits are checked after every step, which takes most of the time.
+    checks_invariants: bool = True
+    may_have_stale_outcomes: ClassVar[bool] = True
+    # By stage kind: the executors that replace the default ones.
+    executor_classes: ClassVar[dict[str, Any]] = {}
 
     @property
     def has_control(self) -> bool:

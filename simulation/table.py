@@ -78,7 +78,7 @@ class Table:
         self._audit_count = 0
         # A generator of its own leaves the other draws of a seed unchanged.
         random = self._random = Random(repr(clock.random.getstate()))
-        stale_share = random.choice([0, 0, 0.3, 1])
+        stale_share = random.choice([0, 0, 0.3, 1]) * scenario.may_have_stale_outcomes
         self._stale = BitMap(
             position
             for position, item in enumerate(scenario.inputs)

@@ -6,6 +6,7 @@ from benchmarks.clips.dataset import draw_clip_shape, list_clip_groups
 from benchmarks.clips.spec import Workload
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.units import MIB
+from simulation.efficiency.executors import EXECUTOR_CLASSES
 from simulation.scenario import InputProfile, Scenario
 
 _CHECKSUM_S_PER_BYTE = 0.45e-9
@@ -18,6 +19,8 @@ class ClipCost(NamedTuple):
 
 
 class ClipScenario(Scenario):
+    executor_classes = EXECUTOR_CLASSES
+
     def __init__(self, workload: Workload, seed: int) -> None:
         (self.model,) = workload.models
         resources = {self.model.resource: 1} if self.model.has_slots else {}
@@ -41,6 +44,7 @@ class ClipScenario(Scenario):
         shapes = [draw_clip_shape(seed, *pair)[1] for pair in groups] * workload.ids_per_file
         inputs = [InputProfile(row_count=shape.frame_count) for shape in shapes]
         super().__init__(stages, workers, inputs, tick_interval_s=0.1, awaits_idle_workers=False)
+        self.checks_invariants = False
         self.clips = [
             ClipCost(
                 shape.frame_count * shape.random_bytes,
