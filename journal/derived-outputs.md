@@ -99,3 +99,39 @@ Reviews by other models found these.
   input that the source lacks would destroy a table after one mistyped URI. So only `on_change="reprocess"` does, and any other
   job is refused while the table has inputs that the source never had.
 - Comparing URIs let a job overwrite its source through a symbolic link, and let a glob list the clips that the job had stored.
+
+## Measurements
+
+`python -m benchmarks.derived_outputs`, on 5 to 8 cores of a busy shared machine. Times are in seconds.
+
+| `read_results`, 384 floats per row | pyarrow scan, one core | The stage, one core | A job with a trivial model |
+|---|---|---|---|
+| 200 inputs of 120 rows | 0.09 (0.08–0.27) | 0.05 (0.05–0.07) | 2.2 (1.8–2.7) |
+| 20,000 inputs of 120 rows | 4.2 (4.1–5.2) | 3.7 (3.6–3.9) | 9.4 (9.4–9.6) |
+| One input of 500,000 rows | 0.90 (0.83–0.97) | 0.77 (0.76–0.88) | 3.3 (3.2–3.8) |
+| 300,000 inputs of one row | 0.65 (0.65–0.75) | 1.3 (1.2–1.6) | 11.9 (10.5–14.0) |
+
+The stage reaches the target, 80% of the scan's speed, except with one row per input (0.49), where a Python
+call per input doubles the cost. Whole jobs **miss** it by far. They also move the rows to a model and write a
+table, and a worker's executors decode each row group 2 to 3 times in all, or 4 to 10 times with one row per input.
+
+| `store_files` | 64 threads | The job, with its start and commit | Ratio; target 0.8 |
+|---|---|---|---|
+| 200 files of 20 kB, local | 0.38 (0.23–0.38) | 0.84 (0.83–0.85) | 0.45, **missed** |
+| 5,000 files of 20 kB, local | 6.4 (4.4–7.0) | 3.2 (3.2–4.5) | 2.0 |
+| 400 files of 4 MB, local | 2.1 (2.0–2.3) | 4.0 (4.0–4.2) | 0.53, **missed** |
+| 5,000 files of 20 kB, MinIO at 20 ms | 6.4 (2.5–13.6) | 7.2 (4.0–8.8) | 0.69 to 0.92 in three series |
+| 400 files of 4 MB, MinIO at 20 ms | 8.5 (6.2–8.7) | 9.1 (7.8–9.4) | 0.93 |
+
+MinIO and its proxy ran on the same cores as the job. A faster store lowers these ratios: a job needs about 0.5 s
+to start and commit, and copies each file into and out of shared memory.
+
+| `drop_similar_frames`, generated 720p H.264 | Static shots | Constant motion | Target |
+|---|---|---|---|
+| Its cost relative to decoding to 224 × 224 | 2.9–3.6% | 3.0–3.5% | 5% |
+| The same without `size=` | 11–15% | 5–7%, and 12–14% in one run of four | 5%, **missed**; reading two frames from memory takes 6–7% |
+| 20 clips through ResNet-18, without it | 22.5 (18.1–24.2) | 21.8 (20.0–26.2) | |
+| With it | 5.8 (5.0–7.0) | 23.5 (19.3–32.3) | half; no loss, which this noise cannot show |
+| 2 clips, without it; with it | 5.4; 3.5 | 5.6; 5.5 | |
+
+A million rows of three scalars take 7.7 s (6.9–8.1) with `write_delta(schema=)`, and 7.8 s (7.4–8.3) without.

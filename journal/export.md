@@ -73,3 +73,20 @@ Processes would import a script's `__main__` again, and a local cluster takes ab
 On 16 idle cores, 10 GB took 8 s as on four: 0.46 of a bare copy for Iceberg (2.95 to 5.84 s) and 0.74 for Parquet (6.1 to 11.5 s). Lance did not finish within the run's limit. In memory, 5 GB took 2.5 s against 0.3 s, so the disk is not the cause.
 Three quarters of the samples that hold the GIL are in the reads of `check_page_checksums`. The guess was their allocations, but one reused buffer changed nothing (2.1 to 2.5 s against 1.9 to 2.3 s for 4 GB).
 Not tried: one read for many pages, and processes.
+
+## Measurements of 10 GB
+
+`python -m benchmarks.export DIRECTORY`: 10 GB of embeddings in 70 files, on a local disk and 4 cores of a shared, busy Xeon.
+Medians and ranges of three runs. A bare copy uses the format's own library in a process per core, syncs its files and checks no checksum.
+
+| Format | Bare copy | First export | Relative speed | After one file has changed | Unchanged |
+|---|---|---|---|---|---|
+| Lance | 14.8 s (14.5–15.3) | 13.7 s (13.3–19.1) | 1.08 | 0.65 s | 0.05 s |
+| Iceberg | 7.7 s (7.3–7.7) | 7.2 s (7.0–7.5) | 1.08 | 0.21 s | 0.05 s |
+| Parquet | 7.3 s (7.1–7.9) | 7.5 s (7.1–7.5) | 0.98 | 0.25 s | 0.04 s |
+
+The speed of a local export stops growing at about four cores. On 16 idle cores, Iceberg took 7.8 to 8.0 s and Parquet 8.3 to 8.4 s, which is 0.46 and 0.74 of a bare copy's speed,
+and a changed file took 6% of that.
+
+WebDataset was timed only on 0.3 GB in 7 files, while tests used the same cores: 2.2 s (2.0–2.2), and 14.5 s (14.3–15.6) with `TarWriter`.
+One core copies a file, so more cores do not speed up a change to one file. Buckets and clusters have not been timed.

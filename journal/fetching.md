@@ -148,3 +148,18 @@ The fetcher takes 8.0 µs for a cached file of two bytes, and a bare loop of `op
 The plan now sizes the number of submitted fetches and starts them slowly, so the window's limit on growth looked
 redundant. Without it, 20 fast responses opened the window fully, and 312 requests were still open after 200 congested
 responses, instead of 4. It stays.
+
+## Whole jobs on the three emulators
+
+A whole job that lists and fetches objects, and writes its table to their bucket:
+
+| Objects | `s3://`, MinIO | `gs://`, fake-gcs-server | `az://`, Azurite |
+|---|---|---|---|
+| 10 of 10 kB | 0.3 (0.3–0.4) s | 0.4 (0.3–0.4) s | 0.4 (0.4–0.5) s |
+| 100 of 10 MB | 1.8 (1.5–2.2) s | 3.3 (3.1–4.1) s | 3.3 (3.2–3.7) s |
+| 5,000 of 10 kB | 3.0 (2.7–3.0) s | 7.3 (6.2–13.8) s | 40 (40–56) s |
+| The worker's CPU time for those | 5.2 (4.6–5.4) s | 8.5 (7.2–8.5) s | 12.4 (10.7–12.6) s |
+| `take(5)` of those | 0.25 (0.23–0.53) s | 0.14 (0.14–0.16) s | 0.97 (0.72–1.02) s |
+
+The real services were not measured. With 5,000 objects, Azurite uses a whole core for the length of the
+job, and a plain loop of reads is no faster.

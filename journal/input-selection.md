@@ -62,3 +62,16 @@ So the target needs two cores.
 It could have been a job that stops after its snapshot, but a job takes a ticket, fences the table's owner and stores file stamps before it has one. So the
 client calls the same checks and the same join on a read-only snapshot. The read-only manifest of `verify` skips the stamps, which would hide a file
 that was replaced with its size and time intact, so the dry run reads them and stores none.
+
+## Cost at the start of a job
+
+What a [selection](../docs/reference/inputs.md#selecting-inputs) adds to the start of a job of 40 million rows: `python -m benchmarks.selection --input-count 40000000`, three runs on four
+cores that other jobs also used. The peak includes the coordinator's child process, and is 192 MiB without a selection.
+
+| Selection | Time | CPU time | Peak |
+|---|---|---|---|
+| `filter` on a number, which keeps 1% | 1.5 (1.1–2.3) s | 1.9 s | 348 MiB |
+| `filter` with a regular expression | 4.8 (4.7–5.2) s | 9.4 s | 359 MiB |
+| `filter` with `isin` of a million ids | 11.6 (10.9–12.8) s | 17.4 s | 413 MiB |
+| `unique_by` 64 characters, 5% duplicates | 21.2 (18.1–22.8) s | 36.6 s | 564 MiB |
+| The same, with 54% duplicates of skewed keys | 21.3 (20.7–22.8) s | 41.6 s | 723 MiB |

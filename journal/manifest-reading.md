@@ -129,3 +129,16 @@ does not, so a table would have changed its inputs' versions by growing past 64 
 
 `take` runs the job's own audit of ids, on a prefix that doubles. A second check written for `take` could disagree with the
 job's, and the whole audit takes seconds on a large manifest.
+
+## Times to the first row and commit
+
+`benchmarks/sources.py`, with one worker of 2 CPUs and 2 GiB, on five cores that other jobs also used.
+
+| Manifest | Inputs | `take(5)` | First commit |
+|---|---|---|---|
+| Parquet | 1,000 | 0.02 (0.02–0.07) s | 0.6 (0.6–0.7) s |
+| `read_delta` | 1,000 | 0.04 (0.03–0.05) s | 0.8 (0.7–0.8) s |
+| Parquet | 40 million | 0.10 (0.06–0.14) s | 9.0 (8.9–9.0) s |
+| `read_delta` | 40 million | 0.13 (0.12–0.22) s | 11.8 (8.9–14.9) s |
+| `read_delta`, 40 partitions | 40 million | 0.48 (0.46–0.50) s, with imports | 9.3 (9.3–10.0) s |
+| The same, if it [must be copied](../docs/reference/inputs.md#delta-tables) | 40 million | 14.2 (12.7–15.9) s | 19.9 (18.8–21.4) s |

@@ -232,3 +232,21 @@ and the second one's supervisor grew from 39 to 44 MiB. We looked for a leak, an
 - **Throughput.** Between faults it is level, at 359 to 366 rows/s in all periods. A kill loses the rows
   of open files, whose age grows to 45 s in the first 15 minutes. One kill of a third of the cluster
   every 4 minutes then costs 3%, and each pause above 6 s costs as much as a kill.
+
+## The soak run
+
+Real: `python -m benchmarks.scale.soak DIRECTORY --minutes N` runs `leaking-decoder` on three workers of
+768 MiB, on two cores that other work also used. Every minute it kills, drains or pauses one of two
+workers, or pauses the coordinator. Figures are for each eighth of the run. Every row was verified.
+
+| | 130 minutes, 119 faults, `b96cbed` |
+|---|---|
+| Rows/s, of 360 | 341, 341, 345, 345, 336, 342, 317, 334 |
+| Rows/s between faults: the 90th percentile of 10 s windows | 362, 364, 362, 362, 362, 362, 360, 362 |
+| Commit latency, p99 | 43 to 48 s |
+| Coordinator | From 71.9 to 75.1 MiB of anonymous memory; 20 to 21 descriptors |
+| Supervisor of the worker without faults | 23.5 MiB of anonymous memory from the second eighth on; 51 to 56 descriptors |
+| Highest share of a budget | 0.56 to 0.68 |
+
+The coordinator's growth of 1.7 MiB per hour was not traced. A supervisor's RSS also grows at first, by the
+pages of the arena that it has touched; the budget already counts them.

@@ -136,3 +136,23 @@ core, 477185e against 9298a8f.
 | `flat_map` | 2.9 to 4.8 | 3.2 to 3.5 | |
 | `map`, one row per input | 6.5 to 11.0 | 9.0 to 9.8 | Probably a loss of 2: each input builds a chain of generators |
 | Async `map` | | 23 to 25 | |
+
+## Measurements of the kinds of stage
+
+`benchmarks/stage_kinds.py` at `4077a01`, with two workers of 512 MiB on 8 cores. The costs per row are
+from single runs of an earlier commit.
+
+| Job | Result | Target |
+|---|---|---|
+| 1,000 concurrent `async` calls of 200 ms | efficiency 0.967 (0.964–0.970) | 0.90 |
+| Windows before a model; after it | model 0.94 (0.94–0.95); 0.94 (0.93–0.99) busy | 0.95, **missed**: the queues have only 100 MiB |
+| The same with workers of 2 GiB | model 0.99 busy | 0.95 |
+| One input of 100 times the budget, with windows before the model | model 0.96 (0.95–0.96) busy | 0.95 |
+| One long input, with windows after the model | model 0.90 (0.90–0.91) busy | 0.95, **missed**, also with 2 GiB. Half of the frames go to the other worker and back |
+| `window`; `flat_map_groups` | 0.9; 0.8 µs per row | |
+| `map_batches` | 3.2 µs per row | |
+| An `async` call that returns at once | 27 µs | |
+
+On separate machines, a job with an `async` stage under `max_concurrency` took 378 to 509 s against a
+bound of 162 s ([promise check](promise-check.md)). It has not been measured there since a
+shortage of memory stopped reducing such a stage's calls.

@@ -55,7 +55,7 @@ before their outcomes exist.
 beside a bare copy of 167 s. That store, on 16 machines of 2 cores, was half as fast as the one above.
 The old code's first commit had 122 tasks for 96 slots, so it kept the store busy too. What remains in
 both is 9 to 17 s before the first copy, and 6 to 7 s in which the commit checks that each of 1,900
-files exists and writes its record. docs/internals/scale.md has the timeline.
+files exists and writes its record. [Measurements at scale](#measurements-at-scale) has the timeline.
 
 On one machine and 2 GB, the tasks' CPU time is about the same on 8 workers as on one for deletion
 (8.1 and 8.4 s), and higher for widening (10.7 and 6.9 s). The rest of the lost speedup is the command's
@@ -148,3 +148,56 @@ took 0.86 to 0.92 s before, and 0.75 to 1.27 s after.
 
 - After another program's OPTIMIZE, the next job's start reads the whole index.
 - Widening the column that holds very large rows, or declaring a schema for them, decodes them.
+
+## Measurements at scale
+
+All tables in this section are generated.
+
+`python -m benchmarks.table_rewrites ROOT_URI --address HOST:PORT`, where an input has 100 rows of 512
+floats. Real, one run each, on machines of 2 cores, with one MinIO machine per two workers. Each job's
+manifest is in a new random order. A worker's memory peaked at 572 MB.
+
+| Operation | 8 workers, 12.5 GB | 32 workers, 50 GB | Target |
+|---|---|---|---|
+| A bare copy of the table (`--copy-shard`) | 61 s | 167 s | |
+| A scattered 20% of inputs changed | **Missed:** 69 s | **Missed:** 188 s | The bare copy + 10% |
+| The same after compaction | | **Missed:** 195 s | The same |
+| Compaction | 64 s | 158 s | |
+| The job that creates the table; the models need 76 s | 79 s | 122 s, limited by the store | |
+| All inputs processed again | 82 s | **Missed:** 145 s | The models or the store + 10% |
+
+These jobs wrote 1.00 to 1.04 times the affected files; the target is 1.3. While it moves rows, a job is
+about as fast as its reference. The misses are the time before and after that:
+
+| 50 GB | Opening the table and searching its index | Moving rows | Final commit |
+|---|---|---|---|
+| 20% changed | 9 s | 169 s | 10 s |
+| The same after compaction | 8 s | 180 s, the last 30 s with under a third of the tasks running | 7 s |
+| All inputs processed again | 8 s | 129 s | 8 s |
+
+These runs precede `1a3a6fd`. With it, a commit of thousands of files takes a median of 3.8 s instead of
+9.4 s on one machine, at a simulated round trip of 40 ms ([journal](table-rewrites.md)).
+
+Two more operations were measured as of `c45513e`, on a store that was twice as fast. Real, one run each:
+
+| Operation | 32 workers, 50 GB |
+|---|---|
+| A bare copy of the table, extrapolated | About 81 s |
+| Deleting 10,000 scattered inputs | 76 s |
+| Widening a column | 91 s |
+
+The same benchmark and `python -m benchmarks.table_age`, on one AMD EPYC virtual machine:
+
+| Setting | Target | Result |
+|---|---|---|
+| 20% of a compacted table of 410 MB changed, 3 runs | 1.3 times the affected files are written | 1.03 to 1.05 times |
+| 8 workers of one core against 1, on 8 GB in memory, 3 runs | 6 times as fast | **Missed:** deletion 5.8 (3.2 to 6.4), compaction 5.4 (4.2 to 5.5), widening 4.6 (4.4 to 6.1) |
+| 40 million new inputs on a table of 1.04 billion with small rows, 3 runs | First commit in 60 s; coordinator under 2 GB | 42 s; at most 625 MiB. Commit latency is that of a new table |
+| `read_outputs` of one input in that table | 10 s | 1.8 s |
+| The same in 576,000 files | 2 s | 1.7 s |
+| 40 million new inputs on a table of 150 million, at `fa77ae3`, 3 runs | As above | First commit in 14 to 25 s; at most 431 MiB; `read_outputs` in 1.1 to 1.3 s |
+
+The tables of 1.04 billion inputs and of 576,000 files were measured before `b96cbed`.
+
+Eight workers need 5 to 10 s for 8 GB. Of that, 0.4 to 1.1 s is the same for a table of any size, and cores
+idle while the last files, of 1 s each, are copied.

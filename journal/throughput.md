@@ -143,3 +143,21 @@ the copy was forwarded to the worker that had already failed it.
   from 0.91 to 0.84.
 - We first profiled with one spare core, and the sampler moves only if there are two. It took
   7% of the workers' cores in the paper's sweep.
+
+## Where the cores' time went
+
+Percent, from one run each of earlier commits; the last three rows are means. The rest is stolen time and the measurement.
+Decoding includes the copy of a frame between fused stages, except after `decode_video`. It costs up to 12% ([why](cpu-costs.md)).
+
+| Workload | Decode | Model | Fetch, write | Supervisor | Kernel | Idle: start, middle, end |
+|---|---|---|---|---|---|---|
+| Every frame, trivial model, 16 cores | 84.4 | 1.5 | 0.3 | 1.1 | 2.3 | 6.2, 0.1, 3.8 |
+| One frame in 5 s | 87.7 | 0.2 | 0.5 | 1.1 | 1.8 | 2.5, 0.1, 2.4 |
+| `weekly` | 9.7 | 72.5 | 0.2 | 1.5 | 1.3 | 2.3, 10.1, 1.9 |
+| `saturated` | 10.9 | 81.3 | 0.4 | 1.7 | 1.5 | 3.0, 0.4, 0.8 |
+| `images` | 14.8 | 68.1 | 2.7 | 3.1 | 2.5 | 3.2, 3.6, 1.7 |
+| `dirty` | 9.8 | 60.6 | 0.3 | 2.6 | 3.6 | 3.8, 9.8, 8.8 |
+| `million-inputs` | 42.2 | 31.8 | 7.8 | 7.7 | 4.8 | 2.5, 1.4, 0.7 |
+| Drawn workloads | 38.2 | 34.3 | 0.8 | 2.3 | 3.1 | 2.3, 14.1, 2.2 |
+| 4K and 8K frames, the middle 10 s of one run | 88.7 | 0.1 | 0 | 0.8 | 6.2 | middle 0.2 |
+| Models of 2.5 GB | 16.8 | 49.5 | 0.7 | 2.9 | 6.0 | 2.8, 16.2, 2.3 |

@@ -122,7 +122,7 @@ Each step, with 10 s of model time and all four workers on 8 cores of a busy mac
 | The planner chooses the batch (64d27c9) | 0.87, 0.85 | 0.87 |
 
 Threads gain now, because they take the GIL once per block and not once per record. Decrypting in place would save the
-buffer, but `cryptography` refuses overlapping buffers. [Scale](../docs/internals/scale.md#cost-of-tls) has the whole benchmark.
+buffer, but `cryptography` refuses overlapping buffers. [Cost of TLS](#cost-of-tls) has the whole benchmark.
 
 **Wrong guess: a task above 12 MiB gains nothing.** That was 64 rows, or 3.2 ms of this model, and each call loses about
 0.5 ms to wakeups and the GIL. 64d27c9 gave a stage that holds a resource and waits calls of at least 25 ms.
@@ -167,3 +167,30 @@ proved the token gets 15 s. None timed out in three runs. The two changes were n
 The client opens a connection per request, two per second while it waits for a job. Requests are idempotent, so a
 reconnection is the normal path, and there is no background thread, lock or `close`. By the figure above, a waiting remote
 client costs the coordinator about 1% of a core.
+
+## Cost of TLS
+
+`python -m benchmarks.transport`: two processes on loopback, medians of 3 runs, CPU time of the receiver. AMD EPYC virtual
+machine with cores shared with other work, Python 3.11, OpenSSL 3.0.
+
+| | Without TLS | With TLS |
+|---|---|---|
+| 64 KiB payloads | 2.3 GB/s, 0.32 CPU-s/GB | 1.0 GB/s, 0.84 CPU-s/GB |
+| 1 MiB payloads | 4.4 GB/s, 0.19 CPU-s/GB | 2.6 GB/s, 0.36 CPU-s/GB |
+| 4 MiB payloads | 3.3 GB/s, 0.20 CPU-s/GB | 2.5 GB/s, 0.31 CPU-s/GB |
+| Round trips, 64 in flight | 212,000/s | 171,000/s |
+| 2,000 connections opened at once | 0.5 s, 6 KiB each | 6.9 s, 26 KiB each |
+
+In `python -m benchmarks feeding`, three workers of 2 cores send frames of 224×224 to one of 6 cores, whose model
+sleeps at 20,000 frames/s, or 3 GB/s. Commit `a10d049`, median and range of 3 runs with 30 s of model time, start
+included. All four workers were on one machine. No network of that speed was tested.
+
+| | Without TLS | With TLS |
+|---|---|---|
+| Efficiency (target 0.90 with TLS) | 0.91 (0.79–0.92) | **Missed:** 0.884 (0.873–0.935) |
+| The same at `3bdc6e6`, with the same transport, on another machine | 0.92 (0.87–0.95) | 0.919 (0.915–0.933) |
+| The same at `1c2b043`, 4 runs on a machine whose host was overloaded | 0.84 (0.60–0.94) | **Missed:** 0.76 (0.41–0.92) |
+| CPU time of all supervisors | 0.85 (0.76–0.98) s/GB | 1.63 (1.43–1.69) s/GB |
+
+With TLS, rows are [encrypted under keys that TLS carries](../docs/reference/security.md#connections). These figures need a CPU with
+vector AES instructions, and a release of `cryptography` that releases the GIL, as 51 does.

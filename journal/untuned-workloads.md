@@ -44,3 +44,15 @@ faulted in and unmapped. Three runs each, side by side on the same seeds:
 
 We took a fall of `decode-worker` from 0.944 to 0.917 for a regression. Side by side, both commits gave
 0.92: the host had become busier.
+
+## Against bare processes and the previous release
+
+The next table compares with bare processes that call the same stages without an engine. Commit `8f54f8f`,
+the previous release and the bare processes ran alternately, three times, on machines of 8 cores. The
+memory sampler took about 1.6% of those cores.
+
+| Jobs of about 30 s | Target | Relative to bare | Previous release |
+|---|---|---|---|
+| Workers, budgets, costs and clips drawn from 30 seeds, four of them with fewer runs | 0.97, worst 0.93, **missed** | 0.962, worst 0.86 | 0.970, worst 0.84 |
+| 4K and 8K frames; one seed | 0.88, **missed** | 0.84 (0.83–0.85) | 0.77 (0.71–0.77) |
+| Models of 2.5 GB on unequal workers; one seed | 0.93, **missed** | 0.90 (0.74–0.93) | 0.75 (0.74–0.84) |

@@ -22,7 +22,7 @@ A trace of each worker's queues and of each check, second by second, showed thes
 `tests/worker/test_transfers.py`, `tests/end_to_end/test_moving_failures.py`, `tests/worker/test_stalls.py`, and
 `test_input_whose_small_allocations_fill_the_budget_is_not_started_again`.
 
-**Result.** The [medians](../../docs/internals/benchmarks.md) are 0.74 to 0.84, against 0.57 to 0.80 for the last release, so 0.85 is still missed.
+**Result.** The [medians](#medians) are 0.74 to 0.84, against 0.57 to 0.80 for the last release, so 0.85 is still missed.
 The check's window ends with the last model call, which the shorter controls also move. Up to the job's end, the medians are:
 
 | | `clips`, 4101 | `clips`, 7150 | `ordered` | `service` |
@@ -37,3 +37,15 @@ The check's window ends with the last model call, which the shorter controls als
 - A long input of an ordered stage can pause the decoders of other workers.
 
 An invalid row with a random value and a transient error needed [another fix](random-row-values.md).
+
+## Medians
+
+Without faults, the promise check **misses** a busy share of 0.85. Its 1,600 inputs include some that hang, crash or exceed the budget.
+These are three runs each of `benchmarks.promise_check.single_machine --faults ''`, on four cores of a loaded machine.
+
+| Workload and seed | Commit `1c5f5ee` | Release `a55ee90` |
+|---|---|---|
+| `clips`, 4101 | 0.84 (0.83–0.87) | 0.73 (0.72–0.76) |
+| `clips`, 7150 | 0.81 (0.76–0.82) | 0.80 (0.74–0.81) |
+| `ordered`, 7158 | 0.76 (0.69–0.78) | 0.70 (0.69–0.81) |
+| `service`, 7150 | 0.74 (0.70–0.78) | 0.57 (0.53–0.57) |
