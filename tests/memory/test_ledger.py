@@ -70,3 +70,17 @@ def test_heap_growth_releases_only_as_many_warm_pages_as_it_needs():
 
     assert ledger.grow_heap(1, ledger.capacity_bytes - 70 * MIB)
     assert released == [30 * MIB]
+
+
+def test_headroom_delays_grants_and_is_not_used_memory():
+    ledger = Ledger(256 * MIB, release_pages=pytest.fail)
+    assert ledger.grow_heap(1, ledger.available_bytes)
+    expected_bytes = ledger.used_bytes
+
+    ledger.set_headroom(ledger.slack_bytes + MIB)
+
+    assert ledger.used_bytes == expected_bytes
+    assert ledger.is_overdrawn
+    ledger.set_heap(1, expected_bytes - ledger.headroom_bytes)
+    assert not ledger.is_overdrawn
+    assert not ledger.grow_heap(1, 1)

@@ -41,6 +41,8 @@ class Ledger:
         # The supervisor, the fork server and file-backed pages, which belong to no one executor.
         self.overhead_bytes = 0
         self.slack_bytes = compute_slack(budget_bytes)
+        # `compute_headroom` or 0. Like the slack, it lowers the capacity and is not used memory.
+        self.headroom_bytes = 0
         # Estimates that can delay a grant, but count neither as used nor against the capacity:
         # file pages that have become resident since the last poll, and room for those of libraries
         # that are loading.
@@ -53,11 +55,16 @@ class Ledger:
     @property
     def capacity_bytes(self) -> int:
         """The bytes that heaps and the arena share."""
-        return self.budget_bytes - self.slack_bytes - self.overhead_bytes
+        return self.budget_bytes - self.slack_bytes - self.headroom_bytes - self.overhead_bytes
 
     @property
     def used_bytes(self) -> int:
         return self.overhead_bytes + self.heap_bytes + self.arena.resident_bytes
+
+    @property
+    def is_overdrawn(self) -> bool:
+        """Whether growth without a grant has used up the slack, and only the headroom is left."""
+        return self.used_bytes + self.headroom_bytes > self.budget_bytes
 
     @property
     def provisional_bytes(self) -> int:
@@ -81,6 +88,10 @@ class Ledger:
 
     def set_overhead(self, size_bytes: int, unpolled_bytes: int = 0) -> None:
         self.overhead_bytes, self.unpolled_bytes = size_bytes, unpolled_bytes
+        self._trim_arena(0)
+
+    def set_headroom(self, size_bytes: int) -> None:
+        self.headroom_bytes = size_bytes
         self._trim_arena(0)
 
     def set_library_reserve(self, size_bytes: int) -> None:

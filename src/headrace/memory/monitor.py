@@ -147,9 +147,15 @@ class MemoryMonitor:
             if pid in self._scans and not self._scans[pid].is_stale(status):
                 scans[pid] = self._scans[pid]
                 continue
-            with contextlib.suppress(OSError):
+            try:
                 scans[pid] = self._scan_polled_pages(pid, status)
-                has_changed = True
+            except (ProcessLookupError, FileNotFoundError):
+                # It is exiting. Its RssFile would count the libraries that it shares a second time.
+                previous = self._scans.get(pid) or PageScan(status)
+                scans[pid] = dataclasses.replace(previous, status=status)
+            except OSError:
+                continue
+            has_changed = True
         self._scans = scans
         if has_changed:
             self._file_bytes = count_file_bytes(scans.values())

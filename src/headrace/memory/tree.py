@@ -99,7 +99,7 @@ class ProcessTree:
     @property
     def needs_sampling(self) -> bool:
         """Whether `sample_growth` must be called every few milliseconds."""
-        return self.pid in self._monitor.ungated_pids or any(
+        return bool(self._meter or self._tmpfs_files) or any(
             process.get_pending_bytes(DemandKind.TMPFS) for process in self._processes.values()
         )
 
@@ -204,7 +204,8 @@ class ProcessTree:
         tmpfs_bytes = self._tmpfs_files.measure_unmapped(self._snapshot.shared_sizes)
         self._tmpfs_bytes = tmpfs_bytes
         shared_bytes = self._get_shared_bound()
-        if self._meter or self._tmpfs_files:
+        # A semaphore is a tmpfs file too. The slack covers a file until it has grown by one step.
+        if self._meter or tmpfs_bytes >= GROWTH_STEP_BYTES:
             self._monitor.ungated_pids.add(self.pid)
         else:
             self._monitor.ungated_pids.discard(self.pid)

@@ -47,6 +47,7 @@ class MemoryMeasured:
     overhead_bytes: int
     unpolled_bytes: int
     heap_bytes: dict[int, int]
+    headroom_bytes: int = 0
 
 
 @dataclass(slots=True)

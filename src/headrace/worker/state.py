@@ -151,6 +151,7 @@ class WorkerState:
             case events.MemoryMeasured():
                 self._supervision.record_heaps(event.heap_bytes)
                 self.ledger.set_overhead(event.overhead_bytes, event.unpolled_bytes)
+                self.ledger.set_headroom(event.headroom_bytes)
             case events.Tick():
                 self._handle_tick(event)
             case events.ExecutorExited():

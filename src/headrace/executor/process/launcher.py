@@ -147,8 +147,11 @@ class ForkServer:
 
     def measure_overhead(self) -> int:
         """Return the worker's bytes outside executor heaps and the arena, as of the last poll."""
-        headroom_bytes = self._headroom_bytes if self._monitor.ungated_pids else 0
-        return self._monitor.overhead_bytes + self.file_reservations.size_bytes + headroom_bytes
+        return self._monitor.overhead_bytes + self.file_reservations.size_bytes
+
+    def get_headroom(self) -> int:
+        """Return the bytes that must stay free, because an executor can grow without a grant."""
+        return self._headroom_bytes if self._monitor.ungated_pids else 0
 
     def expedite_poll(self) -> None:
         """Poll without the usual CPU limit, because a request for memory waits for the result."""

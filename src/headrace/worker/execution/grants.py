@@ -99,7 +99,7 @@ class GrantQueue:
     def request_untracked_growth(self) -> None:
         """Turn growth that only a poll has seen into a request of the executor that grew most."""
         ledger = self._context.ledger
-        if ledger.used_bytes <= ledger.budget_bytes or self.waiting:
+        if not ledger.is_overdrawn or self.waiting:
             return
         if busy := [(pool, e) for pool in self._pools for e in pool.executors if e.is_working]:
             pool, executor = max(

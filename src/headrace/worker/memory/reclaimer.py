@@ -116,8 +116,8 @@ class MemoryReclaimer:
 
     def _refuse_without_waiting(self, request: MemoryRequest) -> None:
         executor, ledger = request.executor, self._ledger
-        if executor.sample.is_overrunning and ledger.used_bytes > ledger.budget_bytes:
-            # Only the headroom is left. The input is tried again, beside fewer others.
+        if executor.sample.is_overrunning and ledger.is_overdrawn:
+            # The input is tried again, beside fewer others.
             growth_bytes = sum(map(self._measure_growth, self._executors))
             is_cause = self._measure_growth(executor) > _MAIN_CAUSE_SHARE * growth_bytes
             if not is_cause or self._may_repeat("overrun", executor.oldest_position):

@@ -112,9 +112,11 @@ class RunHost:
         batch, self._pending_events = self._pending_events, []
         if not batch or self._is_stopped:
             return
-        ledger, sizes = self.state.ledger, self._measure_overhead()
-        if sizes != (ledger.overhead_bytes, ledger.unpolled_bytes):
-            batch.insert(0, events.MemoryMeasured(*sizes, {}))
+        ledger, measured = self.state.ledger, self._measure_memory({})
+        if measured != events.MemoryMeasured(
+            ledger.overhead_bytes, ledger.unpolled_bytes, {}, ledger.headroom_bytes
+        ):
+            batch.insert(0, measured)
         for command in self.state.handle_events(batch, time.monotonic()):
             self._execute_command(command)
         if self.state.is_waiting_for_memory and not self._is_heap_poll_scheduled:
@@ -244,11 +246,16 @@ class RunHost:
             for executor_id, executor in self._executors.items()
             if executor.process
         }
-        self.post_event(events.MemoryMeasured(*self._measure_overhead(), heap_bytes))
+        self.post_event(self._measure_memory(heap_bytes))
 
-    def _measure_overhead(self) -> tuple[int, int]:
-        fork_server = self._resources.fork_server
-        return fork_server.measure_overhead(), fork_server.get_unpolled_bytes()
+    def _measure_memory(self, heap_bytes: dict[int, int]) -> events.MemoryMeasured:
+        server = self._resources.fork_server
+        return events.MemoryMeasured(
+            server.measure_overhead(),
+            server.get_unpolled_bytes(),
+            heap_bytes,
+            server.get_headroom(),
+        )
 
     def _spawn_task(
         self, coroutine: Coroutine[Any, Any, None], tasks: set[asyncio.Task[None]]
