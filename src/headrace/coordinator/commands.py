@@ -16,6 +16,7 @@ from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry, OutputFiles, TypeCheck
 from headrace.protocol.messages.requests import Reply
 from headrace.protocol.messages.rewrite import RewriteOutcome
+from headrace.protocol.messages.scan import ScanResult
 from headrace.protocol.messages.status import JobHistory, JobStatus, LogRecord
 from headrace.units import MIB
 
@@ -124,6 +125,14 @@ class Commit(Struct):
     observations: list[Observation] = []
 
 
+class ExtendManifest(Struct):
+    """Append the inputs of `results` in order. No other result follows if `is_last`."""
+
+    job_id: str
+    results: list[ScanResult]
+    is_last: bool
+
+
 class FinishRewrite(Struct):
     """Pass on the outcome of one task of `RewritesRequested`."""
 
@@ -189,6 +198,7 @@ Command = (
     | DeleteJob
     | OpenRun
     | Commit
+    | ExtendManifest
     | FinishRewrite
     | CompareOutputs
     | ApplyVerdict

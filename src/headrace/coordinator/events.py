@@ -9,6 +9,7 @@ from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.protocol.messages.requests import Request
 from headrace.protocol.messages.rewrite import ReplacementGroup, RewriteTask
+from headrace.protocol.messages.scan import ScanTask
 from headrace.protocol.messages.status import JobStatus
 
 TICK_INTERVAL_S = 0.1
@@ -57,6 +58,35 @@ class RunSnapshot(Struct, kw_only=True):
     notices: list[str] = field(default_factory=list)
     # The files and libraries that the table has recorded.
     observations: list[Observation] = field(default_factory=list)
+    # The manifest grows by the inputs that these tasks and their successors find.
+    scan_tasks: list[ScanTask] = field(default_factory=list)
+    # If it grows: no input ever has this position or a later one.
+    position_limit: int = 0
+
+    @property
+    def defers_sample(self) -> bool:
+        """Whether `SampleSelected` follows the first appended inputs, which may have outputs."""
+        return (
+            bool(self.scan_tasks) and not self.outputs and (self.needs_replay or self.needs_sample)
+        )
+
+
+class ManifestExtension(Struct, kw_only=True):
+    """The positions from `start` to `stop` that a manifest has gained, and their outcomes."""
+
+    start: int
+    stop: int
+    # Those with a current outcome, and those with one that must be replaced.
+    outputs: BitMap = field(default_factory=BitMap)
+    errors: BitMap = field(default_factory=BitMap)
+    stale_outputs: BitMap = field(default_factory=BitMap)
+    stale_errors: BitMap = field(default_factory=BitMap)
+    # Those that repeat an earlier row.
+    duplicates: BitMap = field(default_factory=BitMap)
+
+    def list_positions(self) -> BitMap:
+        """Return the positions of the distinct inputs that have no current output."""
+        return (self.outputs | self.duplicates).flip(self.start, self.stop)
 
 
 class TimedEvent(Struct):
@@ -125,6 +155,13 @@ class AuditFinished(TimedEvent):
 
     job_id: str
     duplicates: BitMap
+
+
+class ManifestExtended(TimedEvent):
+    """The result of `ExtendManifest`."""
+
+    job_id: str
+    extension: ManifestExtension
 
 
 class SampleSelected(TimedEvent):
@@ -209,6 +246,7 @@ JobEvent = (
     | ResultFound
     | RunOpened
     | AuditFinished
+    | ManifestExtended
     | SampleSelected
     | OutputsCompared
     | VerdictApplied

@@ -252,6 +252,8 @@ class Coordinator:
                 self._start_run(self._open_jobs[job.job_id], event.snapshot)
             case events.AuditFinished():
                 self._get_run(job).finish_audit(event.duplicates)
+            case events.ManifestExtended():
+                self._get_run(job).extend_manifest(event.extension, self._time_s)
             case events.SampleSelected() | events.OutputsCompared() | events.VerdictApplied():
                 self._get_run(job).handle_replay_event(event)
             case events.LeaseMeasured():

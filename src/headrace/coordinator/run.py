@@ -1,6 +1,7 @@
 """One job on its open manifest and table: routes worker messages, and decides when it ends."""
 
 import math
+import sys
 from functools import partial
 from itertools import filterfalse
 from typing import assert_never
@@ -23,7 +24,14 @@ from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.commit.replacements import ReplacementBuffer
 from headrace.coordinator.commit.rewrites import RewriteLeases
 from headrace.coordinator.commit.type_conflicts import TypeConflicts
-from headrace.coordinator.events import OutputsCompared, RunSnapshot, SampleSelected, VerdictApplied
+from headrace.coordinator.events import (
+    ManifestExtension,
+    OutputsCompared,
+    RunSnapshot,
+    SampleSelected,
+    VerdictApplied,
+)
+from headrace.coordinator.growth.manifest_growth import ManifestGrowth
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.observer import report_hang
 from headrace.coordinator.replay.job_replay import JobReplay
@@ -57,6 +65,7 @@ _LOSS_SAVE_DELAY_S = 1.0
 
 _NO_WORKERS = "waiting for a worker to connect"
 _REWRITING = "the workers are rewriting files of the table"
+_SCANNING = "waiting for the workers to find more inputs"
 _AUDITING = "checking the manifest for repeated ids before the first commit"
 _BORROWING = "waiting for the votes of more workers, because a file, a library or a row differs"
 _REPLAYING = "comparing a sample of the table with this pipeline before the first commit"
@@ -165,7 +174,7 @@ class Run:
         routes = RoutePlanner(self._hosts, self.scheduler)
         self._trials = TrialContext(
             job.job_id,
-            snapshot.input_count,
+            max(snapshot.input_count, snapshot.position_limit),
             self._hosts,
             routes,
             self._canaries,
@@ -183,6 +192,18 @@ class Run:
             admit_worker=self._admit_worker,
             exclude_worker=partial(self._exclude_worker, is_temporary=True),
         )
+        self._growth = ManifestGrowth(
+            job.job_id,
+            snapshot,
+            outbox,
+            leases=self.leases,
+            scheduler=self.scheduler,
+            commits=self._commits,
+            progress=progress,
+            has_sample=lambda: self.replay.sample is not None,
+        )
+        # The error guard and the failure policy share this bitmap.
+        self._earlier_errors = snapshot.errors
         # Bundles that await the audit, with their workers' ids.
         self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
         # Workers that have reported a fault, which fails the job if they were a stage's last.
@@ -207,7 +228,7 @@ class Run:
 
     @property
     def _has_inputs_to_run(self) -> bool:
-        return bool(self.leases.outstanding) or self.replay.is_running
+        return not self.leases.is_complete or self.replay.is_running
 
     def add_worker(
         self,
@@ -245,6 +266,7 @@ class Run:
         self._outcomes.oversize.departed.remove_worker(spec.worker_id)
         if spec.can_run(self._spec.stages[-1]):
             self.rewrites.add_writer(spec, time_s)
+            self._growth.scans.add_worker(spec, time_s)
         self._pairing.reset_worker(spec.worker_id)
         self._quarantine.record_returned_worker(spec.worker_id)
         self.scheduler.add_worker(spec, positions)
@@ -283,6 +305,7 @@ class Run:
             return
         if self._result and not isinstance(message, control.ReportRewrite):
             return
+        self._growth.scans.record_message(worker_id, time_s)
         match message:
             case control.Heartbeat():
                 self._handle_heartbeat(spec, message, time_s)
@@ -306,6 +329,8 @@ class Run:
                 self._handle_canaries(worker_id, message, time_s)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
+            case control.ReportScan():
+                self._growth.handle_report(worker_id, message)
             case control.ReportObservations():
                 self.agreement.handle_report(worker_id, message)
                 self._exclude_differing_workers(time_s)
@@ -329,6 +354,12 @@ class Run:
         self._progress.record_duplicates(len(duplicates))
         self._outcomes.drop_inputs(duplicates)
         self._error_guard.discard_entries(duplicates)
+
+    def extend_manifest(self, extension: ManifestExtension, time_s: float) -> None:
+        self._earlier_errors |= extension.errors
+        self._error_guard.success_count += len(extension.outputs)
+        self._canaries.outputs |= extension.outputs
+        self._growth.add_extension(extension, time_s)
 
     def finish_commit(self, errors: list[ErrorEntry]) -> None:
         if self._commits.is_checking_types:
@@ -355,6 +386,7 @@ class Run:
         self.scheduler.handle_tick(time_s)
         self._partitions.handle_tick(time_s)
         self.rewrites.handle_tick(time_s)
+        self._growth.handle_tick(time_s)
         if self._limits.rebalance_shares(time_s):
             self._pairing.invalidate_routes()
             for worker_id in self._membership.workers_by_stage[0]:
@@ -376,12 +408,14 @@ class Run:
 
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
+        if time_s >= self._recovery_end_s:
+            self._growth.advance(time_s, is_stopping=self._result is not None)
         if self._has_inputs_to_run and self._result is None and time_s >= self._recovery_end_s:
             self._advance_agreement(time_s)
             self._trials.time_s = time_s
             self._checks.advance()
             self._pairing.set_paused(self._checks.is_awaited)
-            self.replay.advance(is_complete=not self.leases.outstanding)
+            self.replay.advance(is_complete=self.leases.is_complete)
         if self._held_reports and self._may_commit:
             reports, self._held_reports = self._held_reports, {}
             for worker_id, report in reports.values():
@@ -399,7 +433,7 @@ class Run:
             is_settled = self._commits.is_empty and not self._is_finishing
             return self._result if is_settled or time_s >= self._stop_deadline_s else None
 
-        is_complete = not self.leases.outstanding
+        is_complete = self.leases.is_complete
         if time_s >= self._recovery_end_s:
             self._failures.issue_due_leases(time_s)
             self.scheduler.dispatch_leases(time_s)
@@ -416,7 +450,7 @@ class Run:
                 elapsed_s,
                 is_urgent=is_complete or bool(self._exiting_ids),
                 is_final=is_final,
-                type_check=type_check,
+                type_check=None if self._growth.is_replacing else type_check,
             )
             if is_final and self._commits.is_empty and not self._is_finishing:
                 self._is_finishing = True
@@ -431,6 +465,8 @@ class Run:
 
     def count_pending_work(self) -> int:
         """Return the number of inputs, rewrite tasks and replays that need a worker."""
+        if self.leases.is_open:
+            return sys.maxsize  # One unfinished scan may yield inputs for any number of workers.
         return len(self.leases.outstanding) + self.rewrites.pending_count + self.replay.is_running
 
     def count_missing_voters(self) -> dict[int, int]:
@@ -462,10 +498,12 @@ class Run:
                 status = replace(status, message=_AUDITING)
             elif self.replay.is_running:
                 status = replace(status, message=_REPLAYING)
-            elif self.leases.outstanding and (wait := self._checks.describe_wait()):
+            elif not self.leases.is_complete and (wait := self._checks.describe_wait()):
                 status = replace(status, message=wait[0], is_waiting=status.is_waiting or wait[1])
             elif message := self._outcomes.oversize.describe_wait():
                 status = replace(status, message=message, is_waiting=True)
+            elif self.leases.is_open and not self.leases.outstanding:
+                status = replace(status, message=_SCANNING)
         status = replace(
             status,
             held_count=0 if status.has_ended else self._commits.held_count,
@@ -560,6 +598,7 @@ class Run:
             self._hosts.expect_return(spec, time_s)
         self._membership.remove_worker(worker_id)
         self._checks.remove_worker(worker_id)
+        self._growth.scans.remove_worker(worker_id)
         self.rewrites.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
@@ -626,12 +665,12 @@ class Run:
         return [stage for stage in stages if stage.kind == "write" and self.rewrites.pending_count]
 
     def _find_job_fault(self, time_s: float) -> str | None:
-        if fault := self.replay.fault or self._checks.fault:
+        if fault := self.replay.fault or self._checks.fault or self._growth.scans.fault:
             return fault
         has_work = self._has_inputs_to_run or self.rewrites.pending_count
         if has_work and (message := self._find_unserved_stage(time_s)):
             return message
-        if not self.leases.outstanding:
+        if self.leases.is_complete:
             return self._error_guard.find_violation(is_complete=self._is_audited)
         # Held bundles are successes that the error rate does not include yet.
         if self._held_reports:

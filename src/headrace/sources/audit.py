@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from headrace.digests import hash_strings
@@ -52,10 +53,8 @@ def find_duplicates(manifest: Manifest, scratch_directory: Path, end: float = ma
         for start, block in manifest.iterate_blocks(keys_only=False):
             if selected := candidates & BitMap(range(start, start + len(block))):
                 positions = np.array(selected.to_array())
-                rows = block.take_rows(positions - start)
-                ids = rows.read_ids()
-                columns = [ids, positions, rows.read_uris(), rows.encode_other_columns()]
-                partitioner.add_rows(hash_strings(ids), columns)
+                columns = _build_columns(positions, block.take_rows(positions - start))
+                partitioner.add_rows(hash_strings(columns[0]), columns)
             if start + len(block) >= end:
                 break
         for index in partitioner.finish_partitions():
@@ -69,6 +68,23 @@ def find_duplicates(manifest: Manifest, scratch_directory: Path, end: float = ma
                 )
                 renewed_positions.update(zip(*(item.to_pylist() for item in pairs), strict=True))
             duplicates ^= BitMap([*renewed_positions, *renewed_positions.values()])
+    return duplicates
+
+
+def compare_candidates(manifest: Manifest, candidates: BitMap) -> BitMap:
+    """Return those of the few `candidates` whose row is identical to that of an earlier one.
+
+    Raises:
+        ManifestError: Two different rows have the same id.
+    """
+    tables = (
+        pa.table(_build_columns(positions, rows), schema=_ROW_SCHEMA)
+        for positions, rows in manifest.iterate_rows(candidates)
+    )
+    duplicates = BitMap()
+    for first_rows, repeated_rows in _iterate_repeats(tables):
+        _check_identical(manifest, first_rows, repeated_rows)
+        duplicates |= _collect_positions(repeated_rows)
     return duplicates
 
 
@@ -147,6 +163,12 @@ def _check_identical(manifest: Manifest, first_rows: pa.Table, repeated_rows: pa
             "remove one row, or set id_column to a column that is unique. For the table of an "
             "earlier job, use read_results."
         )
+
+
+def _build_columns(positions: NDArray[np.integer], rows: Block) -> list[pa.Array]:
+    """Return the columns of `_ROW_SCHEMA`."""
+    position_array = pa.array(positions.astype(np.uint32))
+    return [rows.read_ids(), position_array, rows.read_uris(), rows.encode_other_columns()]
 
 
 def _build_positions(start: int, block: Block) -> pa.Array:

@@ -88,13 +88,19 @@ def matches_pattern(pattern: str, uri: str) -> bool:
     )
 
 
+def has_pattern_syntax(text: str) -> bool:
+    return bool(_BRACES.search(text) or _WILDCARD.search(text))
+
+
+def access_file(function: Callable[[str], T], uri: str) -> T:
+    """Return `function(uri)`, or raise a `ManifestError` that names `uri`."""
+    with translate_errors(uri):
+        return _retry_missing_url(function, uri) if is_http(uri) else function(uri)
+
+
 def map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
     """Yield `function(uri)` in order, with concurrent calls to hide a remote store's latency."""
-
-    def call_function(uri: str) -> T:
-        with translate_errors(uri):
-            return _retry_missing_url(function, uri) if is_http(uri) else function(uri)
-
+    call_function = functools.partial(access_file, function)
     if all(map(is_local, uris)):
         yield from map(call_function, uris)
         return

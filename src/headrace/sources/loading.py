@@ -15,8 +15,6 @@ from headrace.protocol.messages.source import (
     ManifestSource,
     ResultSource,
     Selection,
-    SourceSpec,
-    WebDatasetSource,
 )
 from headrace.sources.columns import (
     PICKLE_COLUMN,
@@ -29,7 +27,6 @@ from headrace.sources.listing import expand_pattern
 from headrace.sources.manifest_files import load_manifest_files
 from headrace.sources.parts import Part, build_spooled_part
 from headrace.sources.selection import apply_selection
-from headrace.sources.shard_loading import load_shards
 from headrace.sources.spool import Spool
 from headrace.sources.versions import (
     ListedFile,
@@ -40,12 +37,9 @@ _SELECTION_THREAD_COUNT = 8
 
 
 def load_parts(
-    source: SourceSpec,
+    source: ManifestSource | DeltaSource | ResultSource | FileSource | ItemSource,
     spool: Spool,
-    table_uri: str | None,
     stamps: FileStamps,
-    *,
-    is_read_only: bool,
 ) -> list[Part]:
     """Return the parts of `source` in position order, using `spool` for copies and conversions."""
     match source:
@@ -62,8 +56,6 @@ def load_parts(
         case FileSource(pattern):
             batches = _build_listing_batches(_list_inputs(pattern, stamps))
             return [build_spooled_part(pattern, batches, None, spool)]
-        case WebDatasetSource():
-            return [load_shards(source, spool, table_uri, stamps, is_read_only=is_read_only)]
         case ItemSource(input_ids, uris, rows, versions):
             columns = {"input_id": input_ids, "uri": uris, PICKLE_COLUMN: rows}
             columns[VERSION_COLUMN] = pa.array(versions or [0] * len(rows), pa.uint64())

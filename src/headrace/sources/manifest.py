@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import secrets
 import threading
 from bisect import bisect_right
 from collections.abc import Callable, Generator, Iterator
@@ -9,6 +10,7 @@ from contextlib import ExitStack
 from dataclasses import replace
 from itertools import accumulate
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
 import numpy as np
@@ -19,11 +21,13 @@ from pyroaring import BitMap
 from headrace.digests import Digests
 from headrace.errors import ManifestError
 from headrace.protocol.messages.job import InputRecord, OnChange
-from headrace.protocol.messages.source import ItemSource, SourceSpec
+from headrace.protocol.messages.scan import ScanResult, ScanTask
+from headrace.protocol.messages.source import ItemSource, SourceSpec, WebDatasetSource
 from headrace.sources.blocks import Block
 from headrace.sources.file_stamps import FileStamps
 from headrace.sources.loading import load_parts
-from headrace.sources.parts import Part
+from headrace.sources.parts import Part, build_spooled_part
+from headrace.sources.shard_loading import ShardSource
 from headrace.sources.spool import Spool
 from headrace.sources.url_ids import UrlIds
 from headrace.sources.versions import is_local
@@ -35,6 +39,8 @@ from headrace.units import MIB
 FINGERPRINT_VERSION = 3
 # Positions are stored in 32-bit bitmaps.
 MAX_INPUT_COUNT = (1 << 32) - 1
+# The later positions are left to the inputs that a replay adds.
+MAX_GROWN_INPUT_COUNT = MAX_INPUT_COUNT - 1024
 CACHE_BYTES = 64 * MIB
 MAX_CACHED_BLOCK_COUNT = 256
 # Leases advance through several stripes of the manifest at once, and retries go back.
@@ -42,6 +48,18 @@ MAX_CURSOR_COUNT = 8
 
 # Yields consecutive blocks, each with the position of its first row.
 Cursor = Generator[tuple[int, Block], None, None]
+
+
+class GrowingSource(Protocol):
+    """Finds inputs while the job runs, from the results of `scan_tasks` and their successors."""
+
+    scan_tasks: list[ScanTask]
+
+    def add_results(self, results: list[ScanResult]) -> list[pa.RecordBatch]:
+        """Return the rows of each result, with the columns "input_id" and "uri".
+
+        The results of one object arrive in order.
+        """
 
 
 def open_manifest(
@@ -52,6 +70,7 @@ def open_manifest(
     on_change: OnChange = "error",
     is_read_only: bool = False,
     needs_versions: bool = False,
+    may_grow: bool = False,
 ) -> "Manifest":
     """List, validate and count the inputs of `source`, or raise `ManifestError`.
 
@@ -62,6 +81,7 @@ def open_manifest(
         is_read_only: Write nothing to the table.
         needs_versions: With `is_read_only`, still compare local files with the table's stamps.
             Otherwise their versions lack suffixes.
+        may_grow: The caller runs the tasks of `Manifest.growing_source`, if there is one.
     """
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
@@ -69,12 +89,17 @@ def open_manifest(
         url_ids = UrlIds(table_uri)
         stamps_uri = table_uri if needs_versions or not is_read_only else None
         stamps = FileStamps(stamps_uri, on_change, is_read_only=is_read_only)
-        has_uri_ids = isinstance(source, ItemSource) and source.has_uri_ids
-        parts = [
-            replace(part, url_ids=url_ids) if has_uri_ids or not part.keys.id else part
-            for part in load_parts(source, spool, table_uri, stamps, is_read_only=is_read_only)
-        ]
-        manifest = Manifest(parts, spool)
+        if isinstance(source, WebDatasetSource):
+            shards = ShardSource(source, table_uri, stamps, is_read_only=is_read_only)
+            parts = [shards.load_part(spool, may_grow=may_grow)]
+            manifest = Manifest(parts, spool, shards if shards.scan_tasks else None)
+        else:
+            has_uri_ids = isinstance(source, ItemSource) and source.has_uri_ids
+            parts = [
+                replace(part, url_ids=url_ids) if has_uri_ids or not part.keys.id else part
+                for part in load_parts(source, spool, stamps)
+            ]
+            manifest = Manifest(parts, spool)
         cleanup.pop_all()
     return manifest
 
@@ -86,20 +111,23 @@ class Manifest:
 
     Attributes:
         fingerprint: Equal for two manifests only if each position means the same input, in the
-            same version, in both.
+            same version, in both. That of a manifest which grows is random, because the order of
+            its rows is.
+        position_limit: No input ever has this position or a later one.
         withdrawn_ids: As for `Part`.
     """
 
-    def __init__(self, parts: list[Part], spool: Spool) -> None:
+    def __init__(
+        self, parts: list[Part], spool: Spool, growing_source: GrowingSource | None = None
+    ) -> None:
+        self.growing_source = growing_source
         self._parts = parts
         self._spool = spool
         row_counts = (sum(group.row_count for group in part.row_groups) for part in parts)
         self._part_starts = list(accumulate(row_counts, initial=0))
         self.input_count = self._part_starts[-1]
-        if self.input_count > MAX_INPUT_COUNT:
-            raise ManifestError(
-                f"the manifest has {self.input_count} rows; the limit is {MAX_INPUT_COUNT}"
-            )
+        _check_input_count(self.input_count, MAX_INPUT_COUNT)
+        self.position_limit = MAX_GROWN_INPUT_COUNT if growing_source else self.input_count
         identity = [
             (
                 part.name,
@@ -116,6 +144,8 @@ class Manifest:
         directories = [os.fsencode(os.path.realpath(uri)) for uri in filter(is_local, base_uris)]
         fields = [FINGERPRINT_VERSION, self._part_starts, identity, directories]
         self.fingerprint = hashlib.sha256(msgspec.json.encode(fields)).hexdigest()
+        if growing_source:
+            self.fingerprint = secrets.token_hex(32)
         self.withdrawn_ids = [input_id for part in parts for input_id in part.withdrawn_ids]
         self.has_unique_columns = any(part.unique_columns for part in parts)
         self._is_closed = False
@@ -128,12 +158,27 @@ class Manifest:
         """A copy in another process of this machine reads the same inputs while this is open."""
         return Manifest, (self._parts, self._spool)
 
+    def append_batches(self, batches: list[pa.RecordBatch]) -> None:
+        """Give the rows of `batches` the next positions. Only one thread may call this."""
+        input_count = self.input_count + sum(map(len, batches))
+        _check_input_count(input_count, self.position_limit)
+        if input_count > self.input_count:
+            part = build_spooled_part(self._parts[0].name, batches, "input_id", self._spool)
+            self._parts.append(part)
+            self._part_starts.append(input_count)
+            self.input_count = input_count
+
     def read_inputs(self, positions: BitMap) -> list[InputRecord]:
         """Return the inputs at `positions`, in position order."""
         records = []
-        for start, block, selected in self._select_blocks(positions):
-            records += block.take_rows(selected - start).build_records(selected.tolist())
+        for selected, rows in self.iterate_rows(positions):
+            records += rows.build_records(selected.tolist())
         return records
+
+    def iterate_rows(self, positions: BitMap) -> Iterator[tuple[NDArray[np.int64], Block]]:
+        """Yield the rows at `positions` in blocks, each with its positions."""
+        for start, block, selected in self._select_blocks(positions):
+            yield selected, block.take_rows(selected - start)
 
     def read_versions(self, positions: BitMap) -> Digests:
         """Return the versions of the inputs at `positions`, in position order."""
@@ -143,10 +188,13 @@ class Manifest:
         ]
         return np.concatenate([np.empty(0, np.uint64), *versions])
 
-    def iterate_blocks(self, *, keys_only: bool) -> Cursor:
-        """Yield every block with its start position, without disturbing `read_inputs`."""
+    def iterate_blocks(self, *, keys_only: bool, start: int = 0) -> Cursor:
+        """Yield every block with its start position, without disturbing `read_inputs`.
+
+        `start` is 0, or a value that `input_count` has had.
+        """
         # Decoding releases the GIL, so it overlaps with the caller's work on the previous block.
-        return prefetch_items(self._open_cursor(0, _list_key_columns if keys_only else None))
+        return prefetch_items(self._open_cursor(start, _list_key_columns if keys_only else None))
 
     def iterate_unique_blocks(self) -> Cursor:
         """Like `iterate_blocks`, for blocks with only the ids and the columns of `unique_by`."""
@@ -161,10 +209,10 @@ class Manifest:
         for _, block in self.iterate_blocks(keys_only=True):
             yield block.read_ids()
 
-    def iterate_versions(self) -> Iterator[tuple[int, pa.Array, Digests]]:
-        """Yield the start position, the ids and the versions of every block."""
-        for start, block in self.iterate_blocks(keys_only=False):
-            yield start, block.read_ids(), block.read_versions()
+    def iterate_versions(self, start: int = 0) -> Iterator[tuple[int, pa.Array, Digests]]:
+        """Yield the start position, the ids and the versions of every block from `start`."""
+        for block_start, block in self.iterate_blocks(keys_only=False, start=start):
+            yield block_start, block.read_ids(), block.read_versions()
 
     def find_input(self, input_id: str) -> InputRecord | None:
         """Return the first input whose id, with or without its credentials, is `input_id`."""
@@ -242,14 +290,20 @@ class Manifest:
         if position >= self.input_count:
             return
         part_index, group_index, start = self._locate_row_group(position)
-        for part in self._parts[part_index:]:
+        while part_index < len(self._parts):  # It includes the parts that are appended meanwhile.
+            part = self._parts[part_index]
             column_names = list_columns(part) if list_columns else None
             for batch in part.iterate_batches(part.row_groups[group_index:], column_names):
                 if self._is_closed:
                     raise ManifestError("the manifest is closed")
                 yield start, Block(part, batch)
                 start += len(batch)
-            group_index = 0
+            part_index, group_index = part_index + 1, 0
+
+
+def _check_input_count(input_count: int, max_count: int) -> None:
+    if input_count > max_count:
+        raise ManifestError(f"the manifest has {input_count} rows; the limit is {max_count}")
 
 
 def _list_key_columns(part: Part) -> list[str]:

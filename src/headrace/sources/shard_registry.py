@@ -9,13 +9,13 @@ is refused if that question decides whether a stored sample is replaced.
 import hashlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from functools import partial
 from itertools import chain
 
 import msgspec
 
 from headrace.errors import ManifestError
 from headrace.protocol.messages.outcome import unpack_input_ids
+from headrace.protocol.messages.scan import ScanTask
 from headrace.sources.released_shards import (
     ShardIdentity,
     build_released_version,
@@ -33,8 +33,8 @@ from headrace.sources.shard_ids import (
     locate_shard,
     select_parameters,
 )
-from headrace.sources.shards import ShardIndex, index_shard
-from headrace.sources.versions import MISSING_VALIDATOR_TAG, ObjectVersion, describe_object, is_http
+from headrace.sources.shards import ShardIndex
+from headrace.sources.versions import MISSING_VALIDATOR_TAG, is_http
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.commit.records import Outcome
 from headrace.table.delta.layout import PROGRESS_DIRECTORY
@@ -106,9 +106,24 @@ class ShardRegistry:
         # The keys of the shards with a query that take over an id of an earlier release.
         self._adopted_keys: dict[str, set[str]] = defaultdict(set)
 
-    def read_index(self, uri: str) -> ShardIndex:
-        """Index `uri`, with the digest that `identify_shard` needs. This is thread-safe."""
-        return index_shard(uri, partial(self._needs_digest, uri))
+    @property
+    def needs_all_indexes(self) -> bool:
+        """Whether an id depends on all samples of a shard, or on the other shards."""
+        records = self._matches.values()
+        return bool(self._ambiguous_ids) or any(record.parameters is None for record in records)
+
+    def build_scan_task(self, uri: str) -> ScanTask:
+        """Return a task for the digest that `identify_shard` needs. This is thread-safe."""
+        if uri not in self._parameters or not self._store:
+            return ScanTask(uri)
+        record = self._matches.get(uri)
+        # A validator applies to one URL, so only the content can be compared with that of another.
+        if not (list_unsigned_parameters(uri) or (record and record.digest)):
+            return ScanTask(uri, digest_rule="without_validator")
+        validator = (
+            record.validator if record and record.parameters == self._parameters[uri] else ""
+        )
+        return ScanTask(uri, digest_rule="if_changed", known_validator=validator)
 
     def adopt_identities(self, identities: dict[str, ShardIdentity]) -> None:
         """Give the URLs without a match the identities that they had in an earlier release."""
@@ -170,6 +185,7 @@ class ShardRegistry:
         records += map(_Record, sorted({shard_id for shard_id, _ in other_samples}))
         if self._store and (data := msgspec.json.encode(records)) != self._stored_data:
             self._store.put(_PATH, data)
+            self._stored_data = data
 
     def _read_records(self) -> bytes:
         try:
@@ -248,17 +264,6 @@ class ShardRegistry:
             and shapes[location]
             != {tuple(map(get_parameter_name, read_selector(record.shard_id, names)))}
         }
-
-    def _needs_digest(self, uri: str, version: ObjectVersion) -> bool:
-        if uri not in self._parameters or not self._store:
-            return False
-        if version.tag == MISSING_VALIDATOR_TAG:
-            return True
-        record, validator = self._matches.get(uri), describe_object(uri, version).version
-        if record and (record.parameters, record.validator) == (self._parameters[uri], validator):
-            return False
-        # A validator applies to one URL, so only the content can be compared with that of another.
-        return bool(list_unsigned_parameters(uri) or (record and record.digest))
 
     def _match_content(self, index: ShardIndex) -> _Record | None:
         if index.digest and self._id_parameters is None:

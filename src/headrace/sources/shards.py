@@ -1,21 +1,26 @@
 """Indexing of WebDataset shards: one reference per sample, from the tar headers."""
 
 import hashlib
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Iterator
+from contextlib import closing
 from typing import TYPE_CHECKING, BinaryIO, cast
 
 import msgspec
+import zstandard
 
+from headrace.errors import StorageError
+from headrace.protocol.messages.scan import ScanTask
 from headrace.sources.columns import VERSION_COLUMN
-from headrace.sources.tar import iterate_members
+from headrace.sources.tar import compute_member_end, iterate_members
 from headrace.sources.versions import (
+    MISSING_VALIDATOR_TAG,
     ObjectVersion,
     check_version,
     describe_local_file,
     describe_object,
     get_version,
     is_local,
-    wait_for_timestamp_change,
 )
 from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, Members, SampleReference
 from headrace.storage.store import open_object
@@ -29,22 +34,24 @@ SHARDS_NAME = "the shards"
 
 
 class ShardIndex(msgspec.Struct):
-    """The samples of a shard.
+    """The samples of a shard, or of one range of it.
 
     Attributes:
         references: The `SampleReference` of each key, as JSON.
         version: The shard's size, and its ETag or modification time.
+        object_version: That for which the offsets are valid.
         digest: That of the whole content, if it was requested.
     """
 
     uri: str
     references: dict[str, str]
     version: str
+    object_version: tuple[int, str]
     digest: str = ""
 
     def build_batch(self, shard_id: str, version: str) -> "pa.RecordBatch":
         """Return a row for each sample, for `load_sample`."""
-        import pyarrow as pa  # The processes of `shard_pool` start faster without it.
+        import pyarrow as pa  # A client that only builds a pipeline starts faster without it.
 
         columns = {
             # Keys are unique only within a shard.
@@ -57,24 +64,82 @@ class ShardIndex(msgspec.Struct):
         return pa.record_batch(columns, schema=pa.schema(dict.fromkeys(columns, pa.string())))
 
 
-def index_shard(
-    uri: str, needs_digest: Callable[[ObjectVersion], bool] = lambda _: False
-) -> ShardIndex:
-    """Read the headers of the shard at `uri`, and all its content if `needs_digest` says so."""
-    version = get_version(uri)
-    wait_for_timestamp_change(uri)
-    encode_json = msgspec.json.Encoder().encode
-    with open_object(uri) as file:
-        reader = _DigestingReader(file) if needs_digest(version) else None
-        references = {
-            key: encode_json(SampleReference(version, members)).decode()
-            for key, members in _iterate_samples(cast(BinaryIO, reader or file))
-        }
-    # A header does not show whether the content of a member has changed.
-    shard = describe_local_file(uri) if is_local(uri) else describe_object(uri, version)
+class OpenShard:
+    """The shard at `uri` in `version`, or else in its current one."""
+
+    def __init__(self, uri: str, version: tuple[int, str] | None) -> None:
+        self.uri = uri
+        self.version = ObjectVersion(*version) if version else get_version(uri)
+        self.file = open_object(uri)
+        # A remote file is pinned to the version that it had when it was opened.
+        self._is_checked = False
+
+    def read_index(
+        self, task: ScanTask, stop: float = math.inf, file: BinaryIO | None = None
+    ) -> tuple[ShardIndex, ScanTask | None]:
+        """Index the samples of `task` that start before `stop`, and return the task for the rest.
+
+        `file` has the same content as the shard's own.
+        """
+        file = file or self.file
+        reader = _DigestingReader(file) if needs_digest(task, self.version) else None
+        references, next_task = {}, None
+        encode_json = msgspec.json.Encoder().encode
+        try:
+            samples = _iterate_samples(cast(BinaryIO, reader or file), task.offset)
+            for key, members, next_offset in samples:
+                references[key] = encode_json(SampleReference(self.version, members)).decode()
+                if next_offset and next_offset >= stop and not reader:
+                    next_task = ScanTask(self.uri, next_offset, self.version)
+                    break
+        except (StorageError, ValueError):
+            check_version(self.uri, self.version)  # An overwritten shard looks damaged.
+            raise
+        if is_local(self.uri) or not self._is_checked:
+            check_version(self.uri, self.version)
+            self._is_checked = True
+        digest = reader.digest.hexdigest()[:32] if reader else ""
+        version = describe_shard(self.uri, self.version)
+        return ShardIndex(self.uri, references, version, self.version, digest), next_task
+
+    def close(self) -> None:
+        self.file.close()
+
+
+def index_shard(task: ScanTask) -> ShardIndex:
+    """Read all headers of a shard, and all its content if `task` needs its digest."""
+    with closing(OpenShard(task.uri, task.version)) as shard:
+        return shard.read_index(task)[0]
+
+
+def needs_digest(task: ScanTask, version: ObjectVersion) -> bool:
+    if task.digest_rule == "never":
+        return False
+    is_changed = describe_shard(task.uri, version) != task.known_validator
+    return version.tag == MISSING_VALIDATOR_TAG or (task.digest_rule == "if_changed" and is_changed)
+
+
+def describe_shard(uri: str, version: tuple[int, str]) -> str:
+    """Return `ShardIndex.version`. A header does not show whether a member has changed."""
+    if not is_local(uri):
+        return describe_object(uri, ObjectVersion(*version)).version
+    shard = describe_local_file(uri)
     check_version(uri, version)
-    digest = reader.digest.hexdigest()[:32] if reader else ""
-    return ShardIndex(uri, references, shard.version, digest)
+    return shard.version
+
+
+def pack_index(index: ShardIndex) -> bytes:
+    return zstandard.compress(msgspec.msgpack.encode(index), 1)
+
+
+def unpack_index(packed: bytes) -> ShardIndex:
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=ShardIndex)
+
+
+def build_adjacency_error(key: str) -> ValueError:
+    return ValueError(
+        f"the members of sample {key!r} are not adjacent; create the shard with tar --sort=name"
+    )
 
 
 class _DigestingReader:
@@ -84,6 +149,7 @@ class _DigestingReader:
         self.digest = hashlib.sha256()
         self._file = file
         self._offset = 0
+        file.seek(0)
 
     def read(self, size_bytes: int) -> bytes:
         self.digest.update(data := self._file.read(size_bytes))
@@ -95,12 +161,15 @@ class _DigestingReader:
             pass
 
 
-def _iterate_samples(file: BinaryIO) -> Iterator[tuple[str, Members]]:
-    """Group adjacent members by key: the path up to the first dot of the file name."""
+def _iterate_samples(file: BinaryIO, start: int) -> Iterator[tuple[str, Members, int | None]]:
+    """Group adjacent members by key: the path up to the first dot of the file name.
+
+    Yield each sample with the offset from which the others follow, or None after the last header.
+    """
     seen_keys = set()
     sample_key = ""
     members: Members = {}
-    for path, offset, size_bytes in iterate_members(file):
+    for path, offset, size_bytes in iterate_members(file, start):
         directory, separator, name = path.removeprefix("./").rpartition("/")
         stem, _, extension = name.partition(".")
         if not stem or not extension:
@@ -108,12 +177,9 @@ def _iterate_samples(file: BinaryIO) -> Iterator[tuple[str, Members]]:
         key = directory + separator + stem
         if key != sample_key:
             if members:
-                yield sample_key, members
+                yield sample_key, members, compute_member_end(*max(members.values()))
             if key in seen_keys:
-                raise ValueError(
-                    f"the members of sample {key!r} are not adjacent; "
-                    "create the shard with tar --sort=name"
-                )
+                raise build_adjacency_error(key)
             seen_keys.add(key)
             sample_key, members = key, {}
         extension = extension.lower()
@@ -121,4 +187,4 @@ def _iterate_samples(file: BinaryIO) -> Iterator[tuple[str, Members]]:
             raise ValueError(f"member {path!r} appears twice")
         members[extension] = (offset, size_bytes)
     if members:
-        yield sample_key, members
+        yield sample_key, members, None

@@ -16,13 +16,15 @@ _PAX_TYPE, _LONG_NAME_TYPE = b"xL"
 _IGNORED_TYPES = b"5gKV"
 
 
-def iterate_members(file: BinaryIO) -> Iterator[tuple[str, int, int]]:
+def iterate_members(file: BinaryIO, offset: int = 0) -> Iterator[tuple[str, int, int]]:
     """Yield the name, data offset and size of each regular file in the archive `file`.
+
+    `offset` is 0, or the `compute_member_end` of a regular file.
 
     Raises:
         ValueError: The archive is truncated or corrupt, or holds a link or a special file.
     """
-    offset = 0
+    file.seek(offset)
     overrides: dict[bytes, bytes] = {}
     while (header := file.read(BLOCK_BYTES)) != _END_BLOCK:
         _check_header(header, offset)
@@ -45,12 +47,17 @@ def iterate_members(file: BinaryIO) -> Iterator[tuple[str, int, int]]:
                 f"member {_parse_name(header, overrides)!r} is a link or a special file; "
                 "create the shard with tar --dereference --hard-dereference"
             )
-        offset += size_bytes + -size_bytes % BLOCK_BYTES
+        offset = compute_member_end(offset, size_bytes)
         file.seek(offset)
     # Concatenated archives, or a zeroed header, would otherwise hide the remaining members.
     while padding := file.read(MIB):
         if padding.strip(b"\0"):
             raise ValueError(f"there is data after the end of the archive at byte {offset}")
+
+
+def compute_member_end(offset: int, size_bytes: int) -> int:
+    """Return the offset of the header that follows the data at `offset`."""
+    return offset + size_bytes + -size_bytes % BLOCK_BYTES
 
 
 def _check_header(header: bytes, offset: int) -> None:

@@ -6,6 +6,8 @@ from typing import Any, BinaryIO
 import msgspec
 
 from headrace.errors import StorageError
+from headrace.protocol.messages.executor import Configure
+from headrace.sources.cached_shards import CachedShardReader, open_range_cache
 from headrace.sources.versions import check_version, is_http, is_local
 from headrace.storage.failures import (
     ObjectNotFoundError,
@@ -32,6 +34,14 @@ class SampleReference(msgspec.Struct, array_like=True, gc=False):
 
 
 _REFERENCE_DECODER = msgspec.json.Decoder(SampleReference)
+# None outside of a worker.
+_cached_shards: CachedShardReader | None = None
+
+
+def use_range_cache(config: Configure) -> None:
+    """Let `load_sample`, which has no context, read remote shards through the worker's cache."""
+    global _cached_shards
+    _cached_shards = CachedShardReader(open_range_cache(config))
 
 
 def load_sample(row: dict[str, Any]) -> dict[str, Any]:
@@ -41,7 +51,7 @@ def load_sample(row: dict[str, Any]) -> dict[str, Any]:
             return retry_while_unavailable(lambda: _read_http_sample(row))
         return _read_sample(row)
     except (ObjectNotFoundError, OSError) as error:
-        # The coordinator has indexed the shard, so its absence is never the fault of a sample.
+        # A scan has indexed the shard, so its absence is never the fault of a sample.
         raise StoreAccessError(f"a shard is unmounted, deleted or unreadable: {error}") from error
 
 
@@ -61,6 +71,8 @@ def _read_http_sample(row: dict[str, Any]) -> dict[str, Any]:
 def _read_sample(row: dict[str, Any]) -> dict[str, Any]:
     sample, reference = dict(row), decode_reference(row)
     del sample[REFERENCE_COLUMN]
+    if members := _read_cached_members(row["uri"], reference):
+        return sample | members
     file = _open_shard(row["uri"], reference.version)
     try:
         for extension, (offset, size_bytes) in reference.members.items():
@@ -72,6 +84,12 @@ def _read_sample(row: dict[str, Any]) -> dict[str, Any]:
     if is_local(row["uri"]):
         check_version(row["uri"], reference.version)
     return sample
+
+
+def _read_cached_members(uri: str, reference: SampleReference) -> dict[str, bytes] | None:
+    if _cached_shards is None or is_local(uri):
+        return None
+    return _cached_shards.read_members(uri, reference.version, reference.members)
 
 
 @functools.lru_cache(maxsize=2)

@@ -188,7 +188,7 @@ class WorkerState:
                 self._context.admission = event.admission
             case control.GrantLease():
                 self._lease_buffer.add_inputs(event.inputs)
-            case control.GrantRewrite():
+            case control.GrantRewrite() | control.GrantScan():
                 self._supervision.rewrites.start_task(event)
             case control.RevokeInputs():
                 self._lease_buffer.return_inputs(event.count)

@@ -72,7 +72,7 @@ class FailurePolicy:
 
     def handle_tick(self, time_s: float) -> None:
         leases = self._context.leases
-        has_work = not leases.outstanding <= self._context.held | leases.exclusive
+        has_work = leases.is_open or not leases.outstanding <= self._context.held | leases.exclusive
         is_ending = self._context.scheduler.is_ending
         for stage in self._stages.values():
             stage.inputs.release_deferred(time_s, has_work=has_work, is_ending=is_ending)

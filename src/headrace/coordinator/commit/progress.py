@@ -1,11 +1,12 @@
 """Which inputs a job has to process, and how many of them have a durable outcome."""
 
+import math
 from collections import deque
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.events import ManifestExtension, RunSnapshot
 from headrace.coordinator.statistics import RunStatistics
 from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry
@@ -36,11 +37,14 @@ class JobProgress:
         positions -= snapshot.job_errors if spec.retry_errors else snapshot.errors
         self._duplicate_count = len(snapshot.duplicates)
         finished_count = snapshot.input_count - len(positions) - self._duplicate_count
-        self._skipped_count = max(finished_count - self.outcome_count, 0)
+        # It is negative while the manifest lacks inputs that the job committed before a restart.
+        self._skipped_count = finished_count - self.outcome_count
+        self._retries_errors = spec.retry_errors
+        # How many more inputs the job's `limit` admits.
+        self.allowed_count = math.inf
         if spec.limit is not None:
-            allowed_count = max(spec.limit - self.outcome_count, 0)
-            if allowed_count < len(positions):
-                positions.remove_range(positions[allowed_count], snapshot.input_count)
+            self.allowed_count = max(spec.limit - self.outcome_count, 0)
+        self._apply_limit(positions)
         earlier_errors = (snapshot.errors | snapshot.stale_errors) - snapshot.job_errors
         earlier_errors -= snapshot.duplicates
         self._skipped_error_count = max(len(earlier_errors - positions) - moved_count, 0)
@@ -56,6 +60,21 @@ class JobProgress:
     @property
     def outcome_count(self) -> int:
         return self.committed_count + self.error_count
+
+    def add_extension(self, extension: ManifestExtension) -> BitMap:
+        """Count the appended inputs, and return those that the job must process."""
+        positions = extension.list_positions()
+        if not self._retries_errors:
+            positions -= extension.errors
+        added_count = extension.stop - extension.start
+        self._input_count += added_count
+        self._duplicate_count += len(extension.duplicates)
+        self._skipped_count += added_count - len(positions) - len(extension.duplicates)
+        self._changed_count += len(extension.stale_outputs | extension.stale_errors)
+        self._apply_limit(positions)
+        self._skipped_error_count += len((extension.errors | extension.stale_errors) - positions)
+        self._remaining_count += len(positions)
+        return positions
 
     def record_duplicates(self, duplicate_count: int) -> None:
         self._duplicate_count += duplicate_count
@@ -90,7 +109,7 @@ class JobProgress:
             committed_count=self.committed_count,
             error_count=self.error_count,
             changed_count=self._changed_count,
-            skipped_count=self._skipped_count,
+            skipped_count=max(self._skipped_count, 0),
             skipped_error_count=self._skipped_error_count,
             duplicate_count=self._duplicate_count,
             remaining_count=self._remaining_count,
@@ -102,3 +121,8 @@ class JobProgress:
             recent_errors=list(self._recent_errors),
             bottleneck=bottleneck,
         )
+
+    def _apply_limit(self, positions: BitMap) -> None:
+        if self.allowed_count < len(positions):
+            positions.remove_range(positions[int(self.allowed_count)], positions.max() + 1)
+        self.allowed_count -= len(positions)

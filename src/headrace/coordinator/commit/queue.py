@@ -36,9 +36,13 @@ class CommitQueue:
         # By bundle id: the worker that reported it, and its positions that are not committed.
         self._pending: dict[str, tuple[str, BitMap]] = {}
         self._last_start_s = -math.inf
+        self._withheld_positions = BitMap()
+        # The outcomes that have one of those positions.
+        self._withheld = Commit(job_id, [], [])
 
     @property
     def is_empty(self) -> bool:
+        """Whether no outcome is left, apart from those that `withhold_positions` has withheld."""
         return not (
             self._in_flight
             or self._queued.bundles
@@ -48,7 +52,8 @@ class CommitQueue:
 
     @property
     def held_count(self) -> int:
-        return len(self._replacements.held_positions)
+        withheld_count = sum(len(bundle.positions) for bundle in self._withheld.bundles)
+        return len(self._replacements.held_positions) + withheld_count + len(self._withheld.errors)
 
     @property
     def is_checking_types(self) -> bool:
@@ -59,22 +64,28 @@ class CommitQueue:
 
     def add_bundle(self, worker_id: str, bundle: Bundle) -> None:
         self._pending[bundle.bundle_id] = (worker_id, bundle.positions.copy())
-        if not self.acknowledge_if_held(worker_id, bundle):
-            self._queued.bundles.append(bundle)
-            return
-        self._replacements.add_bundle(bundle)
-        if new_positions := bundle.positions - self._replacements.grouped_positions:
-            self._queued.bundles.append(bundle.select_inputs(new_positions))
+        self.acknowledge_if_held(worker_id, bundle)
+        self._queue_bundle(bundle)
 
-    def acknowledge_if_held(self, worker_id: str, bundle: Bundle) -> bool:
+    def acknowledge_if_held(self, worker_id: str, bundle: Bundle) -> None:
         """A worker that awaited a held bundle's commit could not drain, or finish its group."""
-        if is_held := bundle.positions.intersect(self._replacements.grouped_positions):
+        held_positions = (self._replacements.grouped_positions, self._withheld_positions)
+        if any(map(bundle.positions.intersect, held_positions)):
             self._acknowledge_bundle(worker_id, bundle, is_held=True)
-        return is_held
+
+    def withhold_positions(self, positions: BitMap) -> None:
+        """Commit no error entry and no bundle with one of `positions`, until the next call."""
+        self._withheld_positions = positions
+        withheld, self._withheld = self._withheld, Commit(self._withheld.job_id, [], [])
+        for bundle in withheld.bundles:
+            self._queue_bundle(bundle)
+        self.add_errors(withheld.errors)
 
     def add_errors(self, entries: list[ErrorEntry]) -> None:
         for entry in entries:
-            if entry.position in self._replacements.grouped_positions:
+            if entry.position in self._withheld_positions:
+                self._withheld.errors.append(entry)
+            elif entry.position in self._replacements.grouped_positions:
                 self._replacements.add_error(entry)
             else:
                 self._queued.errors.append(entry)
@@ -91,6 +102,8 @@ class CommitQueue:
 
         `type_check` is passed on with the commit that leaves no accepted outcome behind.
         """
+        if self._withheld.bundles or self._withheld.errors:
+            type_check = None
         if self._in_flight is not None or (self.is_empty and not type_check):
             return
         is_urgent = is_urgent or type_check is not None
@@ -121,6 +134,17 @@ class CommitQueue:
                 del self._pending[bundle.bundle_id]
                 self._acknowledge_bundle(worker_id, bundle, is_held=False)
         return bundles
+
+    def _queue_bundle(self, bundle: Bundle) -> None:
+        grouped_positions = self._replacements.grouped_positions
+        if bundle.positions.intersect(self._withheld_positions):
+            self._withheld.bundles.append(bundle)
+        elif not bundle.positions.intersect(grouped_positions):
+            self._queued.bundles.append(bundle)
+        else:
+            self._replacements.add_bundle(bundle)
+            if new_positions := bundle.positions - grouped_positions:
+                self._queued.bundles.append(bundle.select_inputs(new_positions))
 
     def _acknowledge_bundle(self, worker_id: str, bundle: Bundle, *, is_held: bool) -> None:
         self._outbox.send_message(

@@ -54,7 +54,7 @@ def needs_replay(
         return False
     if spec.on_change == "reprocess" or snapshot.has_outdated_fingerprint:
         return True
-    return bool(JobProgress(spec, snapshot, 0.0).initial_positions)
+    return bool(snapshot.scan_tasks or JobProgress(spec, snapshot, 0.0).initial_positions)
 
 
 class JobReplay:
@@ -85,7 +85,9 @@ class JobReplay:
         self._last_run_s = math.inf
         self._is_strict = snapshot.has_unaccepted_pipeline
         # A job without inputs has no output with which the table would adopt its fingerprint.
-        self._is_adopting = snapshot.has_outdated_fingerprint and not input_count
+        self._is_adopting = snapshot.has_outdated_fingerprint and not (
+            input_count or snapshot.scan_tasks
+        )
         # The differences of the `ApplyVerdict` that was issued, if one was.
         self._differences: tuple[str, ...] | None = None
 

@@ -89,7 +89,7 @@ class ReplayInputs:
             store, chain = self._store, self._committer.chain
             inputs = self._remove_listed_inputs(read_stored_inputs(store, chain).inputs)
             inputs = remove_deleted_inputs(store, chain, inputs)
-            positions = enumerate(inputs[:MAX_STORED_INPUT_COUNT], self._manifest.input_count)
+            positions = enumerate(inputs[:MAX_STORED_INPUT_COUNT], self._manifest.position_limit)
             self._unlisted_inputs = dict(positions)
         return bool(self._unlisted_inputs)
 

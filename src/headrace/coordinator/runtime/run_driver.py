@@ -21,6 +21,7 @@ from headrace.coordinator.commands import (
     ApplyVerdict,
     Commit,
     CompareOutputs,
+    ExtendManifest,
     SendLease,
 )
 from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
@@ -95,6 +96,7 @@ class RunDriver:
         self._stop = threading.Event()
         self._storage: RunStorage | None = None
         self._store: TableStore | None = None
+        self._awaits_first_inputs = False
         self._operations: set[asyncio.Future[Any]] = set()
 
     async def open_run(self, spec: JobSpec, admission: Admission) -> None:
@@ -111,16 +113,24 @@ class RunDriver:
         thread = self._table_thread
         if not (snapshot := await self._run_operation(thread, open_storage)):
             return
+        self._awaits_first_inputs = snapshot.defers_sample
         self._handle_event(events.RunOpened(time.monotonic(), self._job_id, snapshot))
         # The inputs run meanwhile. Their commits follow this one, because they use the same thread.
         progress = await self._run_operation(thread, self._get_storage().commit_progress)
         if progress and not snapshot.is_audited:
             duplicates = progress.duplicates - snapshot.duplicates
             self._handle_event(events.AuditFinished(time.monotonic(), self._job_id, duplicates))
-        if not (snapshot.needs_replay or snapshot.needs_sample):
+        if (snapshot.needs_replay or snapshot.needs_sample) and not snapshot.defers_sample:
+            await self._select_sample()
+
+    async def extend_manifest(self, command: ExtendManifest) -> None:
+        extend = partial(self._get_storage().extend_manifest, command.results)
+        if not (extension := await self._run_operation(self._table_thread, extend)):
             return
-        if sample := await self._run_operation(thread, self._get_storage().select_sample):
-            self._handle_event(events.SampleSelected(time.monotonic(), self._job_id, *sample))
+        self._handle_event(events.ManifestExtended(time.monotonic(), self._job_id, extension))
+        if self._awaits_first_inputs and (extension.stop > extension.start or command.is_last):
+            self._awaits_first_inputs = False
+            await self._select_sample()
 
     async def compare_outputs(self, command: CompareOutputs) -> None:
         compare = partial(self._get_storage().replay_inputs.compare_outputs, command)
@@ -179,6 +189,11 @@ class RunDriver:
         closed = self._table_thread.submit_call(self._close_storage)
         self._table_thread.close()
         return asyncio.wrap_future(closed)
+
+    async def _select_sample(self) -> None:
+        select_sample = self._get_storage().select_sample
+        if sample := await self._run_operation(self._table_thread, select_sample):
+            self._handle_event(events.SampleSelected(time.monotonic(), self._job_id, *sample))
 
     def _check_unfinished(self, spec: JobSpec) -> None:
         self._store = TableStore(spec.table_uri, stop=self._stop)

@@ -15,14 +15,16 @@ from pyroaring import BitMap
 from headrace.coordinator.commands import ApplyVerdict, Commit
 from headrace.coordinator.commit.input_spool import InputSpool
 from headrace.coordinator.commit.versions import VersionCache
-from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.events import ManifestExtension, RunSnapshot
 from headrace.coordinator.replay.job_replay import needs_replay
+from headrace.coordinator.runtime.manifest_extender import ManifestExtender
 from headrace.coordinator.runtime.replay_inputs import ReplayInputs
 from headrace.coordinator.runtime.source_tables import check_other_table, check_withdrawn_ids
 from headrace.errors import TableError
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.job import InputRecord, JobSpec
 from headrace.protocol.messages.outcome import ErrorEntry, TypeCheck
+from headrace.protocol.messages.scan import ScanResult
 from headrace.protocol.messages.source import ResultSource
 from headrace.protocol.truncation import OMITTED_URI
 from headrace.sources.audit import run_audit
@@ -62,7 +64,11 @@ class RunStorage:
             self._scratch_directory = Path(directory)
             with closing(TablePrefetch(spec.table_uri, stop)) as prefetch:
                 self.manifest = open_manifest(
-                    spec.source, self._scratch_directory, spec.table_uri, on_change=spec.on_change
+                    spec.source,
+                    self._scratch_directory,
+                    spec.table_uri,
+                    on_change=spec.on_change,
+                    may_grow=True,
                 )
                 cleanup.enter_context(closing(self.manifest))
                 self._duplicates: BitMap | None = None
@@ -89,6 +95,7 @@ class RunStorage:
             self._inputs = InputSpool(self.manifest, self._scratch_directory)
             cleanup.enter_context(closing(self._inputs))
             self._cleanup = cleanup.pop_all()
+        self._extender = ManifestExtender(self.manifest, self.committer, self._scratch_directory)
         self._versions = VersionCache(self._inputs)
         self.replay_inputs = ReplayInputs(spec, self.manifest, self.committer, self.store)
 
@@ -119,6 +126,8 @@ class RunStorage:
         snapshot = RunSnapshot(
             run_id=hashlib.sha256(identity.encode()).hexdigest()[:24],
             input_count=self.manifest.input_count,
+            position_limit=self.manifest.position_limit,
+            scan_tasks=source.scan_tasks if (source := self.manifest.growing_source) else [],
             epoch=committer.epoch,
             notices=list(committer.notices),
             observations=committer.recorded_files,
@@ -154,6 +163,13 @@ class RunStorage:
             progress = self._uncommitted_progress or self._audit_manifest()
             self.committer.initialize_progress(progress)
         return progress
+
+    def extend_manifest(self, results: list[ScanResult]) -> ManifestExtension:
+        extension = self._extender.extend_manifest(results)
+        self._input_count_without_output += len(
+            extension.list_positions() - extension.stale_outputs
+        )
+        return extension
 
     def select_sample(self) -> tuple[list[int], dict[int, int]]:
         """Return the fields of `SampleSelected`."""
@@ -257,7 +273,7 @@ class RunStorage:
         return self._duplicates.copy()
 
     def _audit_manifest(self) -> Progress:
-        manifest, duplicates = self.manifest, self._find_duplicates()
+        manifest, duplicates = self.manifest, self._find_duplicates() | self._extender.duplicates
         return self.committer.compare_manifest(
             manifest.iterate_versions, manifest.input_count, duplicates
         )

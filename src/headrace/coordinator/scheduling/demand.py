@@ -2,6 +2,7 @@
 
 import itertools
 from collections import OrderedDict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -14,6 +15,8 @@ from typing import Literal
 SuspensionReason = Literal[
     "check", "concurrency", "isolation", "failures", "revocation", "oversized", "partition", "stall"
 ]
+
+_MAX_IGNORED_COUNT = 32
 
 
 @dataclass(slots=True)
@@ -121,9 +124,10 @@ class DemandIndex:
     def get_unstarted_count(self, worker_id: str) -> int:
         return self._workers[worker_id].unstarted_count
 
-    def find_starved_worker(self) -> str | None:
-        """Return the oldest requester that has no unstarted inputs."""
-        return next(iter(self._starved), None)
+    def find_starved_worker(self, is_ignored: Callable[[str], bool]) -> str | None:
+        """Return the oldest requester that has no unstarted inputs, if it is among the first."""
+        first_ids = itertools.islice(self._starved, _MAX_IGNORED_COUNT)
+        return next(itertools.filterfalse(is_ignored, first_ids), None)
 
     def find_requester(self) -> str | None:
         """Return the next worker to serve: a starved one, or else the oldest requester."""

@@ -37,6 +37,21 @@ class LeaseTable:
         self.exclusive = BitMap()
         self._positions_by_worker: dict[str, BitMap] = {}
         self._workers_by_block: dict[int, dict[str, None]] = {}
+        # The manifest may still gain positions.
+        self.is_open = False
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether every input of the job has an outcome."""
+        return not (self.outstanding or self.is_open)
+
+    def add_positions(self, positions: BitMap) -> None:
+        """Make `positions`, which follow all earlier ones, outstanding and available."""
+        if positions:
+            start = self._stripes.pop()[0] if self._stripes else positions.min()
+            self._stripes.append((start, positions.max() + 1))
+            self.outstanding |= positions
+            self.requeue_positions(positions)
 
     def get_positions(self, worker_id: str) -> BitMap:
         """Return the positions that the worker holds. The caller must not modify them."""

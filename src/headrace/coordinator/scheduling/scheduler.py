@@ -1,6 +1,7 @@
 """Decides which worker gets which inputs: leases, retries, revocation and speculation."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import filterfalse
 
@@ -71,6 +72,8 @@ class Scheduler:
         self._waiting_positions: dict[str, BitMap] = {}
         self.isolating_ids: set[str] = set()
         self.max_lease_count = MAX_LEASE_COUNT
+        # Returns whether a worker can find new inputs, and so takes none from another worker.
+        self.has_own_supply: Callable[[str], bool] = lambda _: False
         self._ending_start_s = math.inf
         self._ending_expiry_s = -math.inf
 
@@ -117,6 +120,20 @@ class Scheduler:
     def accepts_inputs(self, worker_id: str) -> bool:
         is_avoided = worker_id in self.isolating_ids or self.is_suspended(worker_id, "partition")
         return self.can_lease(worker_id) and not is_avoided
+
+    def holds_leases(self, worker_id: str) -> bool:
+        return worker_id in self._demand
+
+    def is_supplied(self, worker_id: str) -> bool:
+        """Return whether the worker gets ordinary inputs when it asks for them."""
+        reasons: tuple[SuspensionReason, ...] = ("failures", "stall")
+        is_avoided = any(self.is_suspended(worker_id, reason) for reason in reasons)
+        return self.accepts_inputs(worker_id) and not is_avoided
+
+    def get_demand(self, worker_id: str) -> tuple[int, int]:
+        """Return the worker's unstarted inputs, and how many more it has requested."""
+        demand = self._demand
+        return demand.get_unstarted_count(worker_id), demand.get_requested_count(worker_id)
 
     def is_suspended(self, worker_id: str, reason: SuspensionReason) -> bool:
         return worker_id in self._demand and self._demand.is_suspended(worker_id, reason)
@@ -275,7 +292,7 @@ class Scheduler:
         self._serve_requests()
         if not self._leases.available:
             self._revoke_for_starved_workers(time_s)
-        if not self._leases.available and self._demand.has_empty_backlog:
+        if not (self._leases.available or self._leases.is_open) and self._demand.has_empty_backlog:
             self._ending_start_s = min(self._ending_start_s, time_s)
             self._ending_expiry_s = time_s + ENDING_HYSTERESIS_S
         elif time_s >= self._ending_expiry_s:
@@ -326,7 +343,7 @@ class Scheduler:
             self._history.record_event("inputs_copied", text, repeated_count=count)
 
     def _revoke_for_starved_workers(self, time_s: float) -> None:
-        while (recipient_id := self._demand.find_starved_worker()) and (
+        while (recipient_id := self._demand.find_starved_worker(self.has_own_supply)) and (
             source_id := self._demand.find_largest_backlog()
         ):
             unstarted_count = self._demand.get_unstarted_count(source_id)

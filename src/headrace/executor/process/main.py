@@ -30,6 +30,7 @@ from headrace.executor.runners.row_runner import RowRunner
 from headrace.libc import PR_SET_NAME, set_process_option
 from headrace.memory.pages import release_library_pages
 from headrace.protocol.messages.executor import ExecutorFault, Ready
+from headrace.sources.webdataset import use_range_cache
 from headrace.storage.store import set_input_mounts
 from headrace.storage.uri import is_object_store
 
@@ -48,6 +49,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     context = ExecutorContext(channel, arena)
     sys.path.insert(0, context.config.module_directory)
     set_input_mounts(context.mounts)
+    use_range_cache(context.config)
     capture_output(context)
     set_process_option(PR_SET_NAME, f"hr:{context.config.stages[0].name}".encode(errors="replace"))
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)

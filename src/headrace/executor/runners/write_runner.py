@@ -1,6 +1,7 @@
 """The executor of the write stage."""
 
 from collections.abc import Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import NoReturn
 
@@ -14,12 +15,18 @@ from headrace.protocol.messages.executor import (
     DiscardAttempts,
     RewriteBundle,
     RunRewrite,
+    RunScan,
     RunTask,
+    ScanDone,
 )
 from headrace.protocol.messages.rewrite import count_rewrite_slots
+from headrace.protocol.messages.scan import count_scan_slots
 from headrace.protocol.messages.segment import Segment
+from headrace.sources.cached_shards import open_range_cache
+from headrace.sources.shard_scanner import ShardScanner
+from headrace.storage.threads import SmallStackPool
 from headrace.table.writing.bundler import Attempt
-from headrace.table.writing.events import AttemptRejected
+from headrace.table.writing.events import AttemptRejected, WriterEvent
 from headrace.table.writing.writer import BundleWriter
 from headrace.units import MIB
 
@@ -60,6 +67,7 @@ class WriteRunner:
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
         self._writer = _open_writer(context.config)
+        self._scan_pool = SmallStackPool(count_scan_slots(context.config.budget_bytes), "scan")
 
     def serve_forever(self) -> NoReturn:
         while True:
@@ -76,10 +84,25 @@ class WriteRunner:
                     self._writer.rewrite_bundle(bundle, conflicts)
                 case RunRewrite(task_id, rewrite):
                     self._writer.start_rewrite(task_id, rewrite)
+                case RunScan() as scan:
+                    self._start_scan(scan)
                 case Configure() as config:
                     self._writer.close()
                     self._writer = _open_writer(config)
             self._forward_events()
+
+    def _start_scan(self, scan: RunScan) -> None:
+        scanner = self._scanner
+
+        def run_scan() -> WriterEvent:
+            return ScanDone(scan.task_id, scanner.run_task(scan.task, keeps_data=scan.keeps_data))
+
+        self._writer.report_task(self._scan_pool.submit(run_scan))
+
+    @cached_property
+    def _scanner(self) -> ShardScanner:
+        config = self._context.config
+        return ShardScanner(open_range_cache(config), config.budget_bytes)
 
     def _write_task(self, task: RunTask) -> None:
         context = self._context

@@ -16,6 +16,7 @@ from headrace.protocol.messages.observation import Observation, ObservationKey
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
 from headrace.protocol.messages.reports import PlanGains, StageReport
 from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
+from headrace.protocol.messages.scan import ScanOutcome, ScanTask
 from headrace.protocol.messages.status import LogRecord
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -192,6 +193,13 @@ class ReportRewrite(RunMessage):
     outcome: RewriteOutcome | None
 
 
+class ReportScan(RunMessage):
+    """Answer `GrantScan`. `outcome` is None if the writer has exited meanwhile."""
+
+    task_id: str
+    outcome: ScanOutcome | None
+
+
 class ReportObservations(RunMessage):
     """What the worker's stages have read, or would read. Those that wait need an acceptance."""
 
@@ -296,6 +304,15 @@ class GrantRewrite(RunMessage):
     task: RewriteTask
 
 
+class GrantScan(RunMessage):
+    """Lease `task` to a worker that runs the write stage."""
+
+    task_id: str
+    task: ScanTask
+    # The worker will get the inputs that it finds, so it should cache their bytes.
+    keeps_data: bool
+
+
 class ExpediteInputs(RunMessage):
     """Start `positions` before all other inputs. A `GrantLease` of them follows."""
 
@@ -390,6 +407,7 @@ WorkerMessage = (
     | ReportBundle
     | ReportCanaries
     | ReportRewrite
+    | ReportScan
     | ReportObservations
     | ReportFault
     | AnnounceDrain
@@ -406,6 +424,7 @@ RunUpdate = (
     | ExpediteInputs
     | GrantLease
     | GrantRewrite
+    | GrantScan
     | RevokeInputs
     | CancelInputs
     | AssignPeers

@@ -7,6 +7,7 @@ from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
+from headrace.protocol.messages.scan import ScanOutcome, ScanTask
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.messages.status import LogRecord
 
@@ -120,6 +121,12 @@ class RewriteBundle(_Message):
 class RunRewrite(_Message):
     task_id: str
     task: RewriteTask
+
+
+class RunScan(_Message):
+    task_id: str
+    task: ScanTask
+    keeps_data: bool
 
 
 class Ready(_Message):
@@ -258,6 +265,11 @@ class RewriteDone(_Message):
     outcome: RewriteOutcome
 
 
+class ScanDone(_Message):
+    task_id: str
+    outcome: ScanOutcome
+
+
 SupervisorMessage = (
     Configure
     | RunTask
@@ -269,6 +281,7 @@ SupervisorMessage = (
     | CloseBundle
     | RewriteBundle
     | RunRewrite
+    | RunScan
 )
 ExecutorMessage = (
     Ready
@@ -286,6 +299,7 @@ ExecutorMessage = (
     | BundleWritten
     | BundleReplaced
     | RewriteDone
+    | ScanDone
 )
 # These end in the supervisor's I/O layer, which delays later messages for them.
 ObservationMessage = ModulesImported | FileOpened | ConstructionOpens

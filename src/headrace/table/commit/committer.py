@@ -61,6 +61,7 @@ from headrace.table.schema.table_schema import (
 )
 
 if TYPE_CHECKING:
+    from headrace.digests import Digests
     from headrace.table.commit.manifest_join import ManifestBatch
     from headrace.table.replay.samples import ReplaySample
 
@@ -252,9 +253,31 @@ class TableCommitter:
             return Progress(duplicates=duplicates)
         from headrace.table.commit.manifest_join import compare_manifest
 
-        compare = partial(compare_manifest, self._table, read_manifest, input_count, duplicates)
+        positions = duplicates.flip(0, input_count)
+        compare = partial(compare_manifest, self._table, read_manifest, positions)
         progress, self._unmatched_parts = self._table.retry_on_missing_object(compare)
+        progress.duplicates.update(duplicates)
         return progress
+
+    def extend_progress(
+        self, read_manifest: "Callable[[], Iterable[ManifestBatch]]", positions: BitMap
+    ) -> Progress:
+        """Commit and return the outcomes of `positions`, which the manifest has gained."""
+        from headrace.table.commit.manifest_join import compare_manifest
+
+        compare = partial(compare_manifest, self._table, read_manifest, positions)
+        progress, unmatched_parts = self._table.retry_on_missing_object(compare)
+        self._unmatched_parts &= unmatched_parts
+        if progress.outputs or progress.errors:
+            draft = Draft(Change(job_id=self._job_id, appended_progress=progress.copy()))
+            self._table.commit_draft("EXTEND MANIFEST", lambda: draft)
+        return progress
+
+    def visit_keys(self, visit: "Callable[[Digests], object]") -> None:
+        """Call `visit` with the key of at least every id that has an outcome."""
+        from headrace.table.commit.manifest_join import visit_keys
+
+        self._table.retry_on_missing_object(partial(visit_keys, self._table, visit))
 
     def group_replacements(
         self, read_manifest: "Callable[[], Iterable[ManifestBatch]]", positions: BitMap

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from headrace.digests import Digests
+from headrace.key_runs import match_keys
 from headrace.partitions import Partitioner
 from headrace.protocol.messages.outcome import pack_input_ids
 from headrace.protocol.messages.rewrite import ReplacementGroup
@@ -23,7 +24,6 @@ from headrace.table.delta.layout import parse_origin
 from headrace.table.index.lineage import FileLineage
 from headrace.table.index.rows import hash_ids
 from headrace.table.index.search import InputStates, SortedIndex
-from headrace.table.index.sorted_file import match_keys
 
 # The position of the first row, and the id and version of each row.
 ManifestBatch = tuple[int, pa.Array, Digests]
@@ -46,9 +46,9 @@ class _ManifestRows(NamedTuple):
 
 
 def compare_manifest(
-    table: OwnedTable, read_manifest: ManifestReader, input_count: int, duplicates: BitMap
+    table: OwnedTable, read_manifest: ManifestReader, positions: BitMap
 ) -> tuple[Progress, set[str]]:
-    """Return the manifest's progress, and the paths of the index parts that have none of its ids.
+    """Return the progress of `positions`, and the paths of the index parts that have none of them.
 
     An outcome without a version counts as current, and the manifest's version is staged for it.
     """
@@ -56,13 +56,12 @@ def compare_manifest(
     compare = partial(
         compare_inputs,
         read_manifest=read_manifest,
-        positions=duplicates.flip(0, input_count),
+        positions=positions,
         error_entries=ErrorEntries(table.error_table.iterate_ids(chain.changes)),
         revisions=chain.summary.list_current_revisions(),
         scratch_directory=table.scratch_directory,
     )
     progress, unversioned, unmatched_parts = table.search_index(compare)
-    progress.duplicates.update(duplicates)
     if unversioned:
         chain.stage_entries(
             IndexEntry(
@@ -79,9 +78,16 @@ def compare_manifest(
         )
     # Earlier releases did not count a damaged output that their manifest lacked.
     totals = chain.summary.table_totals
-    missing_count = max(len(progress.outputs) - totals.committed_count, 0)
-    chain.update_summary(table_totals=totals.add_counts(missing_count, 0, 0))
+    if (missing_count := len(progress.outputs) - totals.committed_count) > 0:
+        chain.update_summary(table_totals=totals.add_counts(missing_count, 0, 0))
     return progress, unmatched_parts
+
+
+def visit_keys(table: OwnedTable, visit: Callable[[Digests], object]) -> None:
+    """Call `visit` with the key of at least every id that has an outcome."""
+    table.search_index(lambda index: index.visit_keys(visit))
+    for input_ids in table.error_table.iterate_ids(table.chain.changes):
+        visit(hash_ids(pa.array(input_ids, pa.string()))[0])
 
 
 def compare_inputs(

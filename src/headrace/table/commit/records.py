@@ -179,6 +179,8 @@ class Change(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The inputs whose earlier error entries this commit replaces.
     replaced_ids: list[str] = []
     manifest: ManifestChange | None = None
+    # The earlier outcomes of the positions that a growing manifest has gained.
+    appended_progress: Progress | None = None
     is_final: bool = False
 
 
@@ -214,6 +216,9 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
         summary.table_totals = msgspec.structs.replace(
             summary.table_totals, error_count=change.manifest.error_count
         )
+    if appended := change.appended_progress:
+        for name in appended.__struct_fields__:
+            getattr(summary.progress, name).update(getattr(appended, name))
     summary.error_digest ^= compute_file_digest(
         [*change.replaced_ids, *(entry.input_id for entry in change.errors)]
     )

@@ -8,10 +8,11 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from headrace.digests import Digests, hash_strings
+from headrace.key_runs import match_keys
 from headrace.table.delta.live_files import LiveFiles
 from headrace.table.index.rows import hash_paths
 from headrace.table.index.search import InputStates
-from headrace.table.index.sorted_file import Indexes, match_keys
+from headrace.table.index.sorted_file import Indexes
 
 
 class FileLineage:

@@ -95,6 +95,15 @@ class SortedIndex:
         tables = run_concurrently(partial(read_file_rows, self._store, p) for p in self._parts)
         return pa.concat_tables([*tables, self._recent_file_rows])
 
+    def visit_keys(self, visit: Callable[[Digests], object]) -> None:
+        """Call `visit` with the keys of all inputs that the index has ever had."""
+        for part, file in self._files.items():
+            with discard_if_corrupt(self._store, part):
+                for keys in file.iterate_keys():
+                    visit(keys)
+        for keys in self._recent_file.iterate_keys():
+            visit(keys)
+
     def find_ids(self, input_ids: list[str]) -> InputStates:
         return self.find_keys(*hash_ids(pa.array(input_ids, pa.large_string())))
 

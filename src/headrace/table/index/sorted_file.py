@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from headrace.digests import Digests
+from headrace.key_runs import match_keys
 from headrace.partitions import Partitioner
 from headrace.table.index.rows import FILE_SCHEMA, INPUT_SCHEMA, IndexRows
 
@@ -94,6 +95,10 @@ class SortedFile:
         for index in range(self._file.num_row_groups):
             yield read_row_group(self._file, index)
 
+    def iterate_keys(self) -> Iterator[Digests]:
+        for index in range(self._file.num_row_groups):
+            yield read_row_group(self._file, index, ["key"])["key"].to_numpy()
+
     def find_rows(self, keys: Digests, checks: Digests) -> list[tuple[Indexes, pa.Table]]:
         """Return the rows of the inputs, each with the index of its input. `keys` are sorted."""
         starts, stops = (
@@ -112,16 +117,3 @@ class SortedFile:
                 is_equal = rows["check"].to_numpy() == checks[input_indexes]
                 matches.append((input_indexes[is_equal], rows.filter(is_equal)))
         return matches
-
-
-def match_keys(keys: Digests, sorted_keys: Digests) -> tuple[Indexes, Indexes]:
-    """Return the indexes in `keys` and in `sorted_keys` of each pair of equal elements."""
-    if not len(sorted_keys):
-        return np.zeros(0, np.int64), np.zeros(0, np.int64)
-    starts = sorted_keys.searchsorted(keys)
-    indexes = np.flatnonzero(sorted_keys.take(starts, mode="clip") == keys)
-    stops = sorted_keys.searchsorted(keys[indexes], "right")
-    counts = stops - starts[indexes]
-    return indexes.repeat(counts), np.arange(counts.sum()) + (stops - counts.cumsum()).repeat(
-        counts
-    )

@@ -11,6 +11,7 @@ from headrace.protocol.messages.executor import (
     BundleReplaced,
     BundleWritten,
     RewriteDone,
+    ScanDone,
 )
 
 
@@ -22,7 +23,9 @@ class AttemptRejected:
     error: Exception
 
 
-WriterEvent = BundleWritten | BundleReplaced | AttemptRejected | AttemptDropped | RewriteDone
+WriterEvent = (
+    BundleWritten | BundleReplaced | AttemptRejected | AttemptDropped | RewriteDone | ScanDone
+)
 
 
 class EventQueue:

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable
+from concurrent.futures import Future
 from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
@@ -188,6 +189,17 @@ class BundleWriter:
     def start_rewrite(self, task_id: str, task: RewriteTask) -> None:
         """Start a task of the coordinator. RewriteDone follows."""
         self._rewrite_pool.submit(self._run_rewrite, task_id, task)
+
+    def report_task(self, future: Future[WriterEvent]) -> None:
+        """Let `collect` return the result of a task of the caller's own, or raise its error."""
+
+        def put_result(_: object) -> None:
+            try:
+                self._events.put_event(future.result())
+            except Exception as error:
+                self._events.put_failure(error)
+
+        future.add_done_callback(put_result)
 
     def fileno(self) -> int:
         """Return a descriptor that is readable when `collect` has events or an error."""

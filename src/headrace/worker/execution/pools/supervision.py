@@ -20,6 +20,7 @@ from headrace.protocol.messages.executor import (
     RequestBlock,
     RewriteDone,
     RunTask,
+    ScanDone,
     TaskDone,
     TrimTask,
 )
@@ -171,7 +172,7 @@ class Supervision:
                 pool.record_failed_batch(message)
             case ConcurrencyReached():
                 executor.confirm_call_limit()
-            case RewriteDone():
+            case RewriteDone() | ScanDone():
                 self.rewrites.finish_task(executor, message)
             case EmitLog():
                 context.add_log(message.record)

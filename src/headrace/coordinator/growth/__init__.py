@@ -1,0 +1,1 @@
+"""A manifest that grows while its job runs. See journal/growing-manifest.md."""
