@@ -1,11 +1,13 @@
 """Which samples of a table belong to an HTTP shard whose URL or content changes between jobs."""
 
+import threading
 from contextlib import closing
 
 import pytest
 
 import headrace as hr
 from headrace.cli.tables import audit_table
+from headrace.coordinator.runtime import run_storage
 from headrace.errors import ConfigurationError, ManifestError
 from headrace.sources.manifest import open_manifest
 from tests.sources.test_webdataset import build_shard
@@ -59,7 +61,8 @@ def run_job(cluster, server, tmp_path):
         urls = [f"{endpoint}/{target}" for target in targets.split()]
         samples = hr.read_webdataset(urls, id_parameters)
         pipeline = samples.map(lambda sample: {"label": sample["txt"].decode()})
-        status = cluster.client.submit(pipeline.write_delta(table_uri)).wait()
+        run_job.pipeline = pipeline.write_delta(table_uri)
+        status = cluster.client.submit(run_job.pipeline).wait()
         assert audit_table(table_uri, samples.source) == 0
         table = open_dataset(table_uri).to_table()
         stored_text = (tmp_path / "table" / "_headrace" / "shards.json").read_text()
@@ -155,11 +158,27 @@ def forget_records(directory):
     (directory / "table" / "_headrace" / "shards.json").unlink()
 
 
+def store_fixed_manifest(pipeline, monkeypatch):
+    """Earlier releases indexed all shards first, and stored the fingerprint of that manifest."""
+    monkeypatch.setattr(
+        run_storage,
+        "open_manifest",
+        lambda *arguments, may_grow, **options: open_manifest(*arguments, **options),
+    )
+    storage = run_storage.RunStorage("released", pipeline.build_job_spec(), threading.Event())
+    with closing(storage):
+        storage.load_snapshot()
+        storage.finish_run()
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("headers", [{}, {"ETag": '"1"'}])
-def test_released_id_is_kept_by_the_url_of_the_last_job(server, run_job, tmp_path, headers):
+def test_released_id_is_kept_by_the_url_of_the_last_job(
+    server, run_job, tmp_path, monkeypatch, headers
+):
     server.headers = headers
     run_job("get?shard=1", [])
+    store_fixed_manifest(run_job.pipeline, monkeypatch)
     forget_records(tmp_path)
     with pytest.raises(hr.HeadraceError, match="Pass read_webdataset"):
         run_job("get?shard=2")

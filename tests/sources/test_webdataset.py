@@ -122,10 +122,7 @@ def test_executor_and_client_modules_import_no_heavy_library():
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "set()\n"
 
 
-def test_subprocesses_keep_shard_order_and_report_errors(tmp_path, monkeypatch):
-    monkeypatch.setattr(
-        "headrace.sources.shard_loading.choose_process_count", lambda shard_count: 2
-    )
+def test_samples_keep_shard_order_and_errors_name_their_shard(tmp_path):
     for index in range(5):
         members = {f"{key}.cls": bytes([index]) for key in range(index)}
         (tmp_path / f"{index}.tar").write_bytes(build_shard(members))
