@@ -139,7 +139,7 @@ class RunHost:
                 self.executors[executor_id].grant_allocation()
             case commands.WriteArena(offset, data):
                 self.arena.write_input_records(offset, data)
-            case commands.ReleasePages():
+            case commands.ReleasePages() | commands.LowerPriority():
                 pass
             case commands.StartExecutor(executor_id, stages):
                 classes = _EXECUTOR_CLASSES | self.worker.world.scenario.executor_classes

@@ -19,7 +19,7 @@ from headrace.memory.mappings import Extent, get_extent
 from headrace.memory.monitor import MemoryMonitor
 from headrace.memory.opens import is_only_observed
 from headrace.memory.process import Grant, TrackedProcess, compute_upper_bound
-from headrace.memory.procfs import Mapping, list_process_tree, read_process_id
+from headrace.memory.procfs import Mapping, list_process_tree, read_process_id, read_thread_stat
 from headrace.memory.reclaim import RECLAIM_SIGNAL
 from headrace.memory.residency import ResidentMeter
 from headrace.memory.sparse import SparseReservations
@@ -33,6 +33,7 @@ AllocationKind = Literal["heap", "sparse", "file"]
 _TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 # The kernel may refuse a larger change of the program break, so the next call looks it up again.
 _RELIABLE_BRK_BYTES = 64 * MIB
+_MAX_NICENESS = 19
 _GROWTH_REQUEST_ID = -1  # The ids of the kernel are unsigned.
 
 
@@ -82,7 +83,7 @@ class ProcessTree:
         self._tmpfs_files = TmpfsFiles(monitor.arena_id)
         # The charge that its requests so far account for.
         self._requested_bytes = 0
-        self._has_growth_request = self._is_suspended = False
+        self._has_growth_request = self._is_suspended = self._has_low_priority = False
         self._listener = listener
         self._monitor = monitor
         self._snapshot = monitor.get_snapshot(pid)
@@ -273,7 +274,18 @@ class ProcessTree:
         self.cpu_s = max(self.cpu_s, cpu_s)
         if self.pid in stats and stats[self.pid].state in "Tt":
             return "stopped"
-        return "running" if any(stat.state == "R" for stat in stats.values()) else "sleeping"
+        is_running = any(stat.state == "R" for stat in stats.values())
+        for thread_id in self._list_threads() if self._has_low_priority and not is_running else ():
+            with contextlib.suppress(OSError):
+                is_running |= read_thread_stat(thread_id).state == "R"
+        return "running" if is_running else "sleeping"
+
+    def lower_priority(self) -> None:
+        """Give all threads the lowest priority. From then on, any of them counts as running."""
+        self._has_low_priority = True
+        for thread_id in self._list_threads():
+            with contextlib.suppress(OSError):
+                os.setpriority(os.PRIO_PROCESS, thread_id, _MAX_NICENESS)
 
     def has_live_processes(self) -> bool:
         self._refresh_processes()
@@ -295,6 +307,14 @@ class ProcessTree:
         if self._listener:
             self._listener.close()
         self._listener = None
+
+    def _list_threads(self) -> list[int]:
+        thread_ids: list[int] = []
+        for process in self._processes.values():
+            with contextlib.suppress(OSError):
+                process.read_stat()  # Fails if the pid was released for reuse.
+                thread_ids += map(int, os.listdir(f"/proc/{process.pid}/task"))
+        return thread_ids
 
     def _send_signal(self, signal_number: int) -> None:
         for process in self._processes.values():

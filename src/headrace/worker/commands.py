@@ -47,6 +47,13 @@ class OvercommitExecutor:
 
 
 @dataclass(slots=True)
+class LowerPriority:
+    """Give the executor only the CPU time that others leave. This cannot be undone."""
+
+    executor_id: int
+
+
+@dataclass(slots=True)
 class KillExecutor:
     executor_id: int
 
@@ -98,6 +105,7 @@ Command = (
     | SendToExecutor
     | GrantAllocation
     | OvercommitExecutor
+    | LowerPriority
     | KillExecutor
     | WriteArena
     | ReleasePages

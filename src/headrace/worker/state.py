@@ -24,7 +24,9 @@ from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
 from headrace.worker.execution.attempts.lease_buffer import LeaseBuffer
 from headrace.worker.execution.grants import GrantQueue
 from headrace.worker.execution.pools.pool_set import PoolSet
+from headrace.worker.execution.pools.stalls import StallHandler
 from headrace.worker.execution.pools.supervision import Supervision
+from headrace.worker.execution.pools.suspects import SuspectScheduler
 from headrace.worker.execution.pools.write_pool import WritePool
 from headrace.worker.memory.reclaimer import MemoryReclaimer
 
@@ -56,6 +58,8 @@ class WorkerState:
         self._bundles = BundleTracker(context, flow, self._links, write_pool)
         self._grants = GrantQueue(context, flow, pools)
         self._supervision = Supervision(context, flow, pools, self._grants, self._bundles)
+        self._stalls = StallHandler(context, flow, pools, self._supervision)
+        self._suspects = SuspectScheduler(context, flow, pools, self._supervision)
         self._reclaimer = MemoryReclaimer(
             context, flow, pools, self._grants, self._supervision, self._bundles, self._links
         )
@@ -204,6 +208,7 @@ class WorkerState:
             case control.AssignPeers():
                 self._set_call_limits(event.call_limits, event.disabled_indexes)
                 self._context.transient_errors = event.transient_errors
+                self._suspects.cluster_indexes = event.crashing_indexes
                 self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
                 self._bundles.set_schema(event.schema)
@@ -222,9 +227,11 @@ class WorkerState:
         self._grants.grant_requests()
         self._pauses.update_pauses()
         self._context.is_out_of_inputs = lease_buffer.holds_leases and not lease_buffer.unstarted
+        self._suspects.release_suspects()
         self._supervision.schedule_pools()
         while lease_buffer.start_attempts():
             self._context.is_out_of_inputs = not lease_buffer.unstarted
+            self._suspects.release_suspects()
             self._supervision.schedule_pool(self._pools[0])
         self._supervision.dispatch_partial_batches()
         if self._context.is_draining and lease_buffer.unstarted:
@@ -281,6 +288,8 @@ class WorkerState:
         for executor_id, sample in tick.samples.items():
             self._supervision.handle_sample(executor_id, sample, elapsed_s)
         self.ledger.set_overhead(tick.overhead_bytes, self.ledger.unpolled_bytes)
+        self._stalls.handle_tick()
+        self._suspects.handle_tick()
         self._pool_set.update_plan(elapsed_s)
         self._supervision.stop_surplus_executors()
         self._grants.grant_requests()
@@ -321,6 +330,7 @@ class WorkerState:
     def _send_heartbeat(self) -> None:
         context, links = self._context, self._links
         busy_executors = sum(p.monitor.busy_executors.rate for p in self._pools if p.runs_user_code)
+        stalled_indexes = self._stalls.list_stalled_inputs()
         context.send_to_coordinator(
             control.Heartbeat(
                 run_id=context.run_id,
@@ -338,12 +348,9 @@ class WorkerState:
                 blocking_worker_ids=sorted(links.blocking_worker_ids),
                 logs=list(context.logs),
                 is_flushing=self._bundles.is_flushing and not self._lease_buffer.unstarted,
-                stalled_positions=tuple(
-                    attempt.position
-                    for pool in self._pools
-                    for executor in filter(pool.monitor.is_stalled, pool.executors)
-                    if (attempt := self._flow.attempts.get(executor.status.attempt_id))
-                ),
+                stalled_positions=tuple(stalled_indexes),
+                stalled_stage_indexes=tuple(stalled_indexes.values()),
+                crashing_indexes=self._suspects.list_crashing_indexes(),
                 waiting_positions=self._lease_buffer.report_waiting_positions(),
                 gains=self._pool_set.get_gains(),
             )

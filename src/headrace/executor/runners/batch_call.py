@@ -95,6 +95,8 @@ class BatchCaller:
         context.input_id = call.parts[0].segment.input_id if attempt_id else ""
         context.status.begin_step(0)
         context.status.set_input(attempt_id, row_count)
+        first_index = call.parts[0].segment.first_row_index
+        context.status.set_row_index(first_index if row_count == 1 else None)
         set_thread_count(call.thread_count)
         result: Columns | BaseException
         try:

@@ -32,6 +32,8 @@ class Segment(Struct, array_like=True, gc=False):
     # The index of its first row in the input's output, if one executor has produced all of that.
     # The only output row of a segment with one row keeps that row's index.
     first_row_index: int | None = None
+    # One of its rows may crash or stall an executor of its current stage.
+    is_suspect: bool = False
 
     def get_row_index(self, row_offset: int) -> int | None:
         return None if self.first_row_index is None else self.first_row_index + row_offset

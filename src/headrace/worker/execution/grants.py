@@ -101,7 +101,7 @@ class GrantQueue:
         ledger = self._context.ledger
         if not ledger.is_overdrawn or self.waiting:
             return
-        if busy := [(pool, e) for pool in self._pools for e in pool.executors if e.is_working]:
+        if busy := [(p, e) for p in self._pools for e in p.list_processes() if e.is_working]:
             pool, executor = max(
                 busy,
                 key=lambda pair: ledger.get_heap(pair[1].executor_id) - pair[1].ready_heap_bytes,

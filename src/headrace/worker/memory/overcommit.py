@@ -17,7 +17,7 @@ MIN_GAIN_BYTES = 8 * MIB
 
 def overcommit_largest(context: RunContext, grants: GrantQueue, pools: list[Pool]) -> bool:
     """Overcommit the executor with the most sparse memory. Return False if none would gain."""
-    executors = [executor for pool in pools if pool.runs_user_code for executor in pool.executors]
+    executors = [e for pool in pools if pool.runs_user_code for e in pool.list_processes()]
     candidates = [e for e in executors if e.sample.sparse_bytes >= 2 * MIN_GAIN_BYTES]
     # The worker keeps the headroom free from the first overcommitted executor on.
     has_headroom = any(executor.is_overcommitted for executor in executors)

@@ -547,7 +547,7 @@ class MemoryReclaimer:
         return not executor.is_idle and all(map(self._flow.is_obsolete, executor.list_segments()))
 
     def _is_last(self, executor: ExecutorState) -> bool:
-        return len(self._supervision.get_pool(executor).executors) == 1
+        return self._supervision.get_pool(executor).executors == [executor]
 
     def _is_model(self, executor: ExecutorState) -> bool:
         return self._supervision.get_pool(executor).is_model
@@ -567,8 +567,8 @@ class MemoryReclaimer:
     def _is_unused(self, executor: ExecutorState) -> bool:
         """Return whether it has no work, and its pool can spare it. A loaded model is used."""
         is_waiting = executor.waiting_count > 0 and not executor.is_ready
-        is_spare = not self._is_last(executor) and (is_waiting or not self._is_model(executor))
-        return executor.is_idle and is_spare
+        is_surplus = not self._is_last(executor) and (is_waiting or not self._is_model(executor))
+        return executor.is_spare or (executor.is_idle and is_surplus)
 
     def _measure_growth(self, executor: ExecutorState) -> int:
         held_bytes = executor.measure_held_bytes(self._ledger)

@@ -139,6 +139,9 @@ class RunHost:
                 if process := self._executors[command.executor_id].process:
                     process.overcommit()
                     self._schedule_sampling(process)
+            case commands.LowerPriority():
+                if process := self._executors[command.executor_id].process:
+                    process.lower_priority()
             case commands.WriteArena():
                 self._resources.memory.get_view(command.offset, len(command.data))[:] = command.data
             case commands.ReleasePages():

@@ -106,6 +106,17 @@ class InputLimits(Struct):
         self.call_counts[stage_index] = call_count
 
 
+class SuspectQueue(SegmentQueue):
+    """The segments with `is_suspect` that wait for a pool of the fused `stage_indexes`."""
+
+    def __init__(self, stage_indexes: range) -> None:
+        super().__init__()
+        self.stage_indexes = stage_indexes
+
+    def take_first(self) -> Segment:
+        return self.take_batch(0, 0, set())[0]
+
+
 class Destination(NamedTuple):
     """A stage on another worker, to which all rows of an attempt must go."""
 
@@ -147,8 +158,10 @@ class Dataflow:
         self.outgoing_transfers: dict[int, list[Segment]] = {}
         # Inputs that were in a batch that crashed, and now run alone to show the cause.
         self.isolated_positions: set[int] = set()
-        # Those of them that also run one row per call, which tells a hang from too large a batch.
-        self.unbatched_positions: set[int] = set()
+        # By position: the index of a stage in which all rows of the input are suspects.
+        self.suspect_indexes: dict[int, int] = {}
+        # By the stage index of each pool that holds suspects back.
+        self.suspect_queues: dict[int, SuspectQueue] = {}
         # The attempts whose role is not "ordinary".
         self.expedited_ids: set[int] = set()
         # Each `AttemptOptions.renewal_id` that has named this worker, and whether one is new.
@@ -269,7 +282,7 @@ class Dataflow:
         own_peer = self._context.peer
         if paused_paths := self.paused_paths.get(target_index):
             segments = self._park_segments(stage_index, target_index, segments, paused_paths)
-        movable, discarded = [], []
+        movable, discarded, suspects = [], [], self.suspect_queues.get(stage_index)
         segments_by_host: dict[Peer, list[Segment]] = defaultdict(list)
         for segment in segments:
             if (attempt := self.attempts.get(segment.attempt_id)) is None:
@@ -299,6 +312,11 @@ class Dataflow:
                     required_host.worker_id, required_host.address, stage_index
                 )
                 self.outboxes[destination].extend([segment])
+            elif suspects is not None and (
+                segment.is_suspect or self._is_suspect(attempt, suspects)
+            ):
+                segment.is_suspect = True
+                suspects.extend([segment])
             elif attempt.role != "ordinary" and not segment.path:
                 self.queues[stage_index].prepend([segment])
             elif attempt.role in REPLAY_ROLES:  # A worker or a commit waits for its first rows.
@@ -351,9 +369,18 @@ class Dataflow:
     def requeue_segments(self, stage_index: int, segments: list[Segment]) -> None:
         """Return unprocessed segments to the front of their queue."""
         self.release_segments([segment for segment in segments if self.is_obsolete(segment)])
-        self.queues[stage_index].prepend(
-            [segment for segment in segments if not self.is_obsolete(segment)]
-        )
+        segments = [segment for segment in segments if not self.is_obsolete(segment)]
+        if (suspects := self.suspect_queues.get(stage_index)) is not None:
+            suspects.extend([segment for segment in segments if segment.is_suspect])
+            segments = [segment for segment in segments if not segment.is_suspect]
+        self.queues[stage_index].prepend(segments)
+
+    def copy_segments(self, segments: list[Segment]) -> list[Segment]:
+        """Return segments for the same rows, each with its own reference to their block."""
+        for segment in segments:
+            if segment.block != NO_BLOCK:
+                self._ledger.arena.add_reference(segment.block)
+        return [replace(segment) for segment in segments]
 
     def release_segments(self, segments: list[Segment]) -> None:
         for block, reference_count in Counter([segment.block for segment in segments]).items():
@@ -365,6 +392,7 @@ class Dataflow:
             *self.queues,
             *self.outboxes.values(),
             *self._parked.values(),
+            *self.suspect_queues.values(),
             self._prefix_segments,
         ]
 
@@ -372,6 +400,10 @@ class Dataflow:
         """Yield the segments in all queues, in outgoing transfers and in tasks of `executors`."""
         tasks = [task.segments for executor in executors for task in executor.tasks.values()]
         return chain(*self.get_all_queues(), *self.outgoing_transfers.values(), *tasks)
+
+    @property
+    def planned_free_bytes(self) -> int:
+        return self._ledger.capacity_bytes - self.planned_heap_bytes
 
     def get_arena_limit(self) -> int:
         """Return the bytes that heaps leave to the arena. Every window is a share of this."""
@@ -400,6 +432,9 @@ class Dataflow:
         # Finished rows need no more computation, so only memory limits them.
         elif stage_index < self._context.write_index and not is_urgent:
             row_level = queue.row_count / queue.window_rows
+        if not is_urgent and (suspects := self.suspect_queues.get(stage_index)):
+            size_bytes += suspects.size_bytes
+            segment_count += len(suspects)
         for destination, outbox in self.outboxes.items():
             if destination.stage_index == stage_index:
                 size_bytes += outbox.size_bytes
@@ -432,6 +467,14 @@ class Dataflow:
             (parked if is_paused else others).append(segment)
         self._parked[stage_index].extend(parked)
         return others
+
+    def _is_suspect(self, attempt: Attempt, suspects: SuspectQueue) -> bool:
+        if not (attempt.options or self.suspect_indexes):
+            return False
+        indexes = [self.suspect_indexes.get(attempt.position)]
+        if options := attempt.options:
+            indexes += [options.suspect_stage_index, options.timeout_stage_index]
+        return any(index in suspects.stage_indexes for index in indexes)
 
     def _is_expedited(self, segment: Segment) -> bool:
         return segment.attempt_id in self.expedited_ids

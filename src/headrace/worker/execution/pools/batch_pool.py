@@ -7,6 +7,7 @@ from dataclasses import replace
 from functools import cached_property
 
 from headrace.protocol.messages.executor import BatchFailed, RunTask, TaskDone
+from headrace.protocol.messages.segment import measure_segments
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.execution.pools.row_pool import RowPool
@@ -20,6 +21,8 @@ _MAX_CALL_S = 30.0
 _MIN_BISECTED_CALL_FACTOR = 5
 # A partial batch is rounded down only if the call for its remainder costs no more than this.
 _MAX_EXTRA_CALL_S = 0.05
+# As in `OrderProbe`.
+_PROBE_INTERVAL_FACTOR = 8
 
 
 class BatchPool(RowPool):
@@ -27,6 +30,9 @@ class BatchPool(RowPool):
     _accepts_partial_batches = False
     # Until then all executors probe, because any of them could commit reordered rows.
     _is_order_checked = False
+    # The executor that goes on probing. After its exit, others probe larger batches and rare tasks.
+    _probing_executor: ExecutorState | None = None
+    _probed_rows = _task_count = _next_probe_count = 0
 
     @cached_property
     def _resource_sharing_pools(self) -> list[Pool]:
@@ -53,7 +59,8 @@ class BatchPool(RowPool):
         for executor in self.executors if self._may_prefetch() else ():
             if self.queue.row_count < self.queue.batch_rows:
                 return
-            if len(executor.tasks) == 1 and not executor.is_retiring:
+            is_closed = executor.is_retiring or executor.is_stalled or executor.reassigned_ids
+            if len(executor.tasks) == 1 and not is_closed:
                 self._dispatch_task(executor)
 
     def build_bounds(self) -> StageBounds:
@@ -92,14 +99,28 @@ class BatchPool(RowPool):
         is_call_cheap = self.monitor.meter.call_cost.call_s < _MAX_EXTRA_CALL_S
         if self.queue.row_count < batch_rows and is_call_cheap and not self.is_ending:
             row_count = round_batch_size(self.queue.row_count, batch_rows)
-        while remainder := self.queue.split_segment(row_count):
+        while remainder := self.queue.split_segment(1 if self.is_suspect_next else row_count):
             self.context.ledger.arena.add_reference(remainder.block)
         task = self._take_task(executor, row_count)
-        is_unbatched = task.segments[0].position in self.flow.unbatched_positions
-        task.batch_rows = 1 if is_unbatched else batch_rows
+        task.batch_rows = 1 if any(item.is_suspect for item in task.segments) else batch_rows
         task.thread_count = self._compute_thread_count(executor)
-        task.skips_order_probe = self._is_order_checked and executor is not self.executors[0]
+        task.skips_order_probe = not self._is_probe_due(executor, task)
         self._send_task(executor, task, full_rows)
+
+    def _is_probe_due(self, executor: ExecutorState, task: RunTask) -> bool:
+        """Return whether `executor` may probe. A replacement does not repeat the first probes."""
+        self._task_count += 1
+        row_count = min(task.batch_rows, measure_segments(task.segments)[0])
+        if not self._is_order_checked:
+            self._probing_executor = self.executors[0]
+        elif self._probing_executor in self.executors:
+            if executor is not self._probing_executor:
+                return False
+        elif row_count < 2 * self._probed_rows and self._task_count < self._next_probe_count:
+            return False
+        self._probed_rows = max(self._probed_rows, row_count)
+        self._next_probe_count = _PROBE_INTERVAL_FACTOR * self._task_count
+        return True
 
     def _may_run_task(self, executor: ExecutorState) -> bool:
         if not self._resource_sharing_pools:
@@ -108,7 +129,7 @@ class BatchPool(RowPool):
             (pool.layout, other.slot_index)
             for pool in self._resource_sharing_pools
             for other in pool.executors
-            if other.tasks
+            if other.tasks and not other.is_stalled
         ]
         has_slot = self.layout.has_room(executor.slot_index, occupants)
         return has_slot and not executor.is_retiring and self._has_new_task()

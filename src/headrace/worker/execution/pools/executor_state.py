@@ -10,6 +10,8 @@ from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.worker.events import ExecutorSample
 
 _INITIAL_SAMPLE = ExecutorSample(ExecutorStatus(), 0, "running")
+# A computation also sleeps, at the gate and for page faults.
+_COMPUTING_SHARE = 0.9
 
 
 @dataclass(slots=True, eq=False)
@@ -65,6 +67,18 @@ class ExecutorState:
     step_s: float = 0.0
     # How long a signal has kept the process stopped.
     paused_s: float = 0.0
+    # The part of `step_s` for which it was not sleeping.
+    step_running_s: float = 0.0
+
+    # It is loaded, or loading, to take over a slot.
+    is_spare: bool = False
+    # Its step seems to hang. The attempt, if that is known, and the pool's `batch_count` then.
+    is_stalled: bool = False
+    stalled_ids: tuple[int, ...] = ()
+    stall_batch_count: int = 0
+    # Attempts in its tasks that other executors run. It may still read their rows.
+    reassigned_ids: set[int] = field(default_factory=set)
+    has_low_priority: bool = False
 
     @property
     def oldest_position(self) -> int:
@@ -85,7 +99,17 @@ class ExecutorState:
             bool(self.emitted_ids) or self.status.activity == BLOCKED
         )
         is_loading = not self.is_ready and self.sample.process_state == "running"
-        return (bool(self.tasks) or is_loading) and not (is_blocked or self.waiting_count)
+        has_work = (bool(self.tasks) and not self.is_stalled) or is_loading
+        return has_work and not (is_blocked or self.waiting_count)
+
+    @property
+    def is_computing(self) -> bool:
+        """Whether its step has used the CPU throughout."""
+        return self.step_running_s > _COMPUTING_SHARE * self.step_s
+
+    @property
+    def has_suspect(self) -> bool:
+        return any(task.segments[0].is_suspect for task in self.tasks.values())
 
     @property
     def is_working(self) -> bool:
@@ -117,11 +141,34 @@ class ExecutorState:
     def record_sample(self, sample: ExecutorSample, elapsed_s: float) -> None:
         is_stopped = sample.process_state == "stopped"
         if sample.status.step != self.status.step:
-            self.step_s = 0.0
+            self.step_s = self.step_running_s = 0.0
         elif not (is_stopped or self.waiting_count or sample.awaits_agreement):
-            self.step_s += elapsed_s
+            step_s, is_running = elapsed_s, sample.process_state == "running"
+            if is_running and self.has_low_priority:  # Its waits for a core are not its fault.
+                step_s = min(step_s, sample.cpu_s - self.sample.cpu_s)
+            self.step_s += step_s
+            self.step_running_s += step_s * is_running
         self.sample, self.status = sample, sample.status
         self.paused_s = self.paused_s + elapsed_s if is_stopped and not self.waiting_count else 0.0
+
+    def begin_stall(self, attempt_id: int | None, batch_count: int) -> None:
+        self.is_stalled, self.stall_batch_count = True, batch_count
+        self.stalled_ids = () if attempt_id is None else (attempt_id,)
+
+    def end_stall(self) -> None:
+        self.is_stalled, self.stalled_ids = False, ()
+
+    def reassign_attempts(self, attempt_ids: set[int]) -> list[Segment]:
+        """Return the segments of `attempt_ids`. Their output no longer counts."""
+        segments = [item for item in self.list_segments() if item.attempt_id in attempt_ids]
+        self.reassigned_ids |= attempt_ids
+        return segments
+
+    def record_low_priority(self) -> None:
+        self.has_low_priority = self.is_retiring = True
+
+    def set_spare(self, is_spare: bool) -> None:
+        self.is_spare = is_spare
 
     def retire(self) -> None:
         self.is_retiring = True
@@ -164,6 +211,8 @@ class ExecutorState:
 
     def record_task_end(self, heap_bytes: int, large_segments: list[Segment]) -> None:
         self.emitted_ids.clear()
+        if not self.tasks:
+            self.reassigned_ids.clear()
         self.large_segments = large_segments
         self.status, self.step_s = ExecutorStatus(), 0.0
         if self.open_segment is None:  # Otherwise the heap includes the state of an input.
@@ -198,7 +247,10 @@ class ExecutorState:
         return ledger.get_heap(self.executor_id) + self.sample.mapped_bytes
 
     def list_segments(self) -> list[Segment]:
+        """Return the segments that it is responsible for."""
         segments = [segment for task in self.tasks.values() for segment in task.segments]
+        if self.reassigned_ids:
+            segments = [item for item in segments if item.attempt_id not in self.reassigned_ids]
         return [*segments, self.open_segment] if self.open_segment else segments
 
     def get_in_flight_attempts(self) -> dict[int, int]:

@@ -17,10 +17,10 @@ from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.planning.averages import RateMeter
 from headrace.worker.planning.profile import StageMeter, StageProfile
 
-# The share of its timeout before which no step counts as stalled.
-_STALL_SHARE = 0.1
-# The copy of a stalled input replaces a retry only if it starts after any short outage has ended.
-_MIN_STALL_S = MIN_OUTAGE_TIMEOUT_S + 1
+# A stalled step takes this many times as long as finished ones.
+_STALL_FACTOR = 2
+# It has also outlasted any short outage, unless its rows are suspects already.
+_MIN_STALL_S, _MIN_SUSPECT_STALL_S = MIN_OUTAGE_TIMEOUT_S + 1, 1.0
 # Per task, so that one slow input does not hide all later hangs.
 _LONGEST_STEP_DECAY = 0.8
 # A first call may wait for imports this long, which says nothing about the stage.
@@ -66,7 +66,8 @@ class PoolMonitor:
         self.batches_per_task = 1
         self._first_task_s = math.inf
         self._input_count = self._output_count = 0.0
-        self._longest_step_s = 0.0
+        # The longest step of the last few tasks, and that of the last few timeouts.
+        self._longest_step_s = self._peak_step_s = 0.0
         self._late_output_expiry_s = -math.inf
 
     @property
@@ -97,13 +98,20 @@ class PoolMonitor:
         return count, sum(self.busy_s_by_stage[count:]) / max(sum(self.busy_s_by_stage), 0.3)
 
     def is_stalled(self, executor: ExecutorState) -> bool:
-        """Return whether the step of `executor` is longer than recent finished ones."""
-        timeout_s = executor.status.select_stage(self._stages).timeout_s
+        """Return whether the step of `executor` is far longer than those of recent tasks."""
         return (
-            self.counters.batch_count > 0
+            executor.step_s > max(_MIN_SUSPECT_STALL_S, _STALL_FACTOR * self._longest_step_s)
+            and executor.is_ready
             and executor.status.activity < len(self._stages)
-            and executor.step_s > max(_MIN_STALL_S, _STALL_SHARE * timeout_s, self._longest_step_s)
+            and (
+                executor.has_suspect
+                or (self.counters.batch_count > 0 and executor.step_s > _MIN_STALL_S)
+            )
         )
+
+    def is_overdue(self, executor: ExecutorState) -> bool:
+        """Return whether no rare slow step explains the stall either. Costly actions need this."""
+        return executor.step_s > _STALL_FACTOR * self._peak_step_s
 
     def record_dispatch(self, row_count: int, size_bytes: int) -> None:
         self._first_task_s = min(self._first_task_s, self._context.now_s)
@@ -167,6 +175,7 @@ class PoolMonitor:
     def finish_step(self, executor: ExecutorState) -> None:
         if executor.is_ready and executor.status.activity < len(self._stages):
             self._longest_step_s = max(self._longest_step_s, executor.step_s)
+            self._peak_step_s = max(self._peak_step_s, executor.step_s)
             self.counters.step_count += not self._is_concurrent
 
     def remove_executor(self, executor: ExecutorState) -> None:
@@ -181,6 +190,13 @@ class PoolMonitor:
         if not executor.is_ready:
             totals.start_s += 0.0 if executor.waiting_count else elapsed_s
             meter.start_s = max(meter.start_s, totals.start_s)
+            return
+        if executor.is_spare:
+            return
+        if executor.is_stalled:  # The plan must not provide for it.
+            self.counters.executor_s += elapsed_s
+            self.busy_s_by_stage[min(activity, len(self._stages) - 1)] += elapsed_s
+            self.busy_executors.add(elapsed_s)
             return
         if totals.start_s:  # The CPU time up to this sample includes the constructor's.
             meter.start_s, totals.start_s, cpu_s = totals.start_s, 0.0, 0.0
@@ -215,6 +231,7 @@ class PoolMonitor:
 
     def handle_tick(self, elapsed_s: float) -> None:
         self.meter.decay(elapsed_s)
+        self._peak_step_s *= 0.5 ** (elapsed_s / max(stage.timeout_s for stage in self._stages))
         self.busy_executors.decay(elapsed_s)
 
     def update_profile(self, *, is_used: bool) -> StageProfile:

@@ -16,7 +16,7 @@ from headrace.protocol.messages.status import LogRecord
 from headrace.units import KIB, MIB, format_size
 from headrace.worker.commands import SendToExecutor, StartExecutor
 from headrace.worker.context import RunContext
-from headrace.worker.execution.attempts.dataflow import Dataflow
+from headrace.worker.execution.attempts.dataflow import Dataflow, SuspectQueue
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.failures import ExecutorReplacement
 from headrace.worker.execution.pools.monitor import PoolMonitor
@@ -33,6 +33,8 @@ MIN_DRAINING_LIMIT_BYTES = 64 * MIB
 _MIN_RECOVERY_PERIOD_S = 0.2
 # A share of calls that is only being moved returns within a few heartbeats.
 _MAX_UNSHARED_S = 2.0
+# After a spare has failed or was evicted, the next one waits for this many times its start.
+_SPARE_BACKOFF_FACTOR = 10
 # A smaller block saves no memory, and a larger one no noticeable share of messages.
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
@@ -60,7 +62,15 @@ class Pool(ABC):
         self.stages = [context.stages[index] for index in stage_indexes]
         self.queue = flow.queues[self.stage_index]
         self.executors: list[ExecutorState] = []
+        # These are not in `executors`: see `stalls.py` and `suspects.py`.
+        self.detached: list[ExecutorState] = []
+        self.spares: list[ExecutorState] = []
         self.is_reordered = self.stage_index in flow.reorder_queues
+        self.suspects = SuspectQueue(stage_indexes)
+        if not (self.is_writer or self.is_concurrent or self.is_reordered):
+            flow.suspect_queues[self.stage_index] = self.suspects
+        # When a crash or a hang last cost it an executor, and when a spare may start.
+        self.loss_time_s = self.next_spare_s = -math.inf
         # Whether rows are certain to arrive, so that executors start before they do.
         self.expects_rows = self.is_writer or bool(self.stages[0].resources)
         self.layout = SlotLayout(context.spec, self.stages[0], context.stages)
@@ -109,7 +119,17 @@ class Pool(ABC):
     def has_excess_executor(self) -> bool:
         # Until a model is measured, the plan does not know what its slot is worth.
         is_known = self.monitor.is_measured or not self.layout.slot_count
-        return is_known and len(self.executors) > self.plan.fitting_count
+        count = sum([not executor.is_retiring for executor in self.executors])
+        return is_known and count > self.plan.fitting_count
+
+    @property
+    def is_suspect_next(self) -> bool:
+        return any(segment.is_suspect for segment in islice(self.queue, 1))
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether stalled calls hold all its slots or shares, so that only peers can run rows."""
+        return bool(self.executors) and all(executor.is_stalled for executor in self.executors)
 
     @property
     def is_model(self) -> bool:
@@ -118,8 +138,8 @@ class Pool(ABC):
 
     @property
     def yields_to_peers(self) -> bool:
-        """Whether cores are the limit here, and a peer with spare ones offers its output."""
-        return (
+        """Whether it is stalled, or cores are the limit and a peer with spare ones has output."""
+        return self.is_stalled or (
             self.output_index < self.context.write_index
             and self.context.now_s < self.flow.queues[self.output_index].supplied_until_s
             and not self.context.has_free_cores
@@ -143,6 +163,8 @@ class Pool(ABC):
         if (reorder_queue := self.flow.reorder_queues.get(self.stage_index)) is not None:
             reorder_queue.emitting_ids = [e.emitting_id for e in self.executors if e.tasks]
         self._unshared_s = 0.0 if self.call_limit else self._unshared_s + elapsed_s
+        if self.is_stalled and not self.is_reordered:
+            self.queue.clear_forwarded()
         if self._unshared_s and not self.is_reordered:
             self.queue.clear_forwarded()
             if self._unshared_s > _MAX_UNSHARED_S:
@@ -197,9 +219,49 @@ class Pool(ABC):
         self._has_started = True
         return executor
 
-    def remove_executor(self, executor: ExecutorState) -> None:
+    def add_spare(self, slot_index: int) -> ExecutorState:
+        spare = ExecutorState(self.context.generate_id(), self.stage_index, slot_index)
+        spare.set_spare(True)
+        self.spares.append(spare)
+        return spare
+
+    def promote_spares(self) -> None:
+        """Give each free slot to its spare, or of several to the one that has started first."""
+        for spare in list(self.spares):
+            if all(e.slot_index != spare.slot_index for e in self.executors):
+                spare.set_spare(False)
+                self.spares.remove(spare)
+                self.executors.append(spare)
+
+    def detach_executor(self, executor: ExecutorState) -> None:
         self.executors.remove(executor)
+        self.detached.append(executor)
+
+    def attach_executor(self, executor: ExecutorState) -> None:
+        """Take back an executor whose call has returned. Its slot has passed to another."""
+        if executor in self.detached:
+            self.detached.remove(executor)
+            self.executors.append(executor)
+            if self.layout.slot_count:
+                executor.retire()
+
+    def remove_executor(self, executor: ExecutorState) -> None:
+        for executors in (self.executors, self.detached, self.spares):
+            if executor in executors:
+                executors.remove(executor)
+        if executor.is_spare:
+            delay_s = _SPARE_BACKOFF_FACTOR * max(1.0, self.monitor.meter.start_s)
+            self.next_spare_s = self.context.now_s + delay_s
         self.monitor.remove_executor(executor)
+
+    def list_processes(self) -> list[ExecutorState]:
+        return [*self.executors, *self.detached, *self.spares]
+
+    def measure_unplanned_bytes(self) -> int:
+        """Return the heaps of its detached executors, and those that its spares will have."""
+        get_heap, peak_bytes = self.context.ledger.get_heap, self.monitor.meter.peak_heap_bytes
+        spare_bytes = sum([max(int(peak_bytes), get_heap(e.executor_id)) for e in self.spares])
+        return spare_bytes + sum([get_heap(e.executor_id) for e in self.detached])
 
     def build_start_command(self, executor: ExecutorState) -> StartExecutor:
         slot_count, slots = self.layout.slot_count, self.layout.get_units(executor.slot_index)
@@ -387,9 +449,9 @@ class Pool(ABC):
 
     def _take_task(self, executor: ExecutorState, row_count: int) -> RunTask:
         """Remove up to `row_count` rows from the queue. `_send_task` must follow."""
-        flow = self.flow
+        flow, max_rows = self.flow, 1 if self.is_suspect_next else row_count
         segments = self.queue.take_batch(
-            row_count, self._get_max_task_bytes(), flow.isolated_positions, executor.open_segment
+            max_rows, self._get_max_task_bytes(), flow.isolated_positions, executor.open_segment
         )
         task = RunTask(self.context.generate_id(), segments, row_count)
         if flow.running_limits:

@@ -56,7 +56,7 @@ class PoolSet:
         self._bounds = [pool.build_bounds() for pool in self.pools]
         self.plan = compute_plan(self._profiles, self._bounds, self._build_limits(), self.plan)
         self._context.has_free_cores = not self.plan.is_cpu_bound
-        self._flow.planned_heap_bytes = int(self.plan.heap_bytes)
+        self._flow.planned_heap_bytes = int(self.plan.heap_bytes) + self._measure_unplanned_bytes()
         for pool, stage_plan in zip(self.pools, self.plan.stages, strict=True):
             pool.set_plan(stage_plan)
 
@@ -112,6 +112,9 @@ class PoolSet:
             idle_cores=plan.idle_cores,
         )
 
+    def _measure_unplanned_bytes(self) -> int:
+        return sum([pool.measure_unplanned_bytes() for pool in self.pools])
+
     def _build_limits(self) -> WorkerLimits:
         context = self._context
         overlap_bytes = 0.95 * MAX_OVERLAP_SHARE * context.spec.memory_bytes
@@ -121,6 +124,7 @@ class PoolSet:
         limits = WorkerLimits(
             core_count=context.spec.cpu_count,
             memory_bytes=context.ledger.capacity_bytes
+            - self._measure_unplanned_bytes()
             - context.ledger.library_reserve_bytes * is_loading,
             horizon_s=max(_MIN_HORIZON_S, context.now_s - context.job_start_s),
             overlap_bytes=overlap_bytes if context.has_free_cores else math.inf,

@@ -60,8 +60,11 @@ class RowPool(Pool):
     def get_demand_rows(self) -> int:
         if not self.executors:
             return 1
+        if self.is_stalled:
+            return 0
         if self.is_batched or self.layout.slot_count:
-            return self.queue.compute_refill_rows(sum(e.is_ready for e in self.executors))
+            ready_count = sum([e.is_ready and not e.is_stalled for e in self.executors])
+            return self.queue.compute_refill_rows(ready_count)
         return self.batch_rows if self._may_use_core() and self.has_output_room() else 0
 
     def build_bounds(self) -> StageBounds:

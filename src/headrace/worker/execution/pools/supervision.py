@@ -1,6 +1,7 @@
 """Starting executors, handling their messages, and attributing their exits."""
 
 import signal
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -26,6 +27,7 @@ from headrace.protocol.messages.executor import (
 )
 from headrace.protocol.messages.failure import Failure, FailureKind
 from headrace.protocol.messages.peer import AttemptResult
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.messages.status import LogRecord
 from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ROW, ExecutorStatus
 from headrace.units import MIB
@@ -99,6 +101,8 @@ class Supervision:
     def schedule_pool(self, pool: Pool) -> None:
         if self._flow.must_renew_executors:
             self._renew_executors()
+        if pool.spares and self._may_start_executor(pool):
+            pool.promote_spares()
         if not pool.is_concurrent:
             self._grant_blocks(pool)
         command_count = len(self._context.commands)
@@ -114,6 +118,25 @@ class Supervision:
         is_blocked = any(pool.executors or pool.is_throttled for pool in pools)
         if pools and not is_blocked and self._may_start_executor(pools[0]):
             self._start_executor(pools[0])
+
+    def start_spare(self, pool: Pool, slot_index: int) -> None:
+        spare = pool.add_spare(slot_index)
+        self.executors[spare.executor_id] = spare
+        self._grants.submit_request("start", pool, spare, START_HEAP_BYTES)
+
+    def mark_suspects(self, executor: ExecutorState, attempt_ids: Collection[int]) -> None:
+        """Make suspects of the executor's rows of `attempt_ids`, before it gives them up.
+
+        An input that starts again, or whose batches have failed before, has only suspect rows.
+        """
+        flow, pool = self._flow, self.get_pool(executor)
+        segments = [item for item in executor.list_segments() if item.attempt_id in attempt_ids]
+        dependent_ids = pool.find_dependent_attempts(executor)
+        for segment in segments:
+            segment.is_suspect = True
+            if segment.attempt_id in dependent_ids or segment.position in flow.isolated_positions:
+                flow.suspect_indexes[segment.position] = pool.stage_index
+        flow.isolated_positions.update(segment.position for segment in segments)
 
     def stop_surplus_executors(self) -> None:
         # Those that have invested the least go first.
@@ -151,7 +174,7 @@ class Supervision:
                 self._accept_output(pool, executor, message)
             case TrimTask():
                 unstarted = executor.trim_task(message.task_id, message.segment_count)
-                self._flow.requeue_segments(pool.stage_index, unstarted)
+                self._requeue_segments(executor, unstarted)
                 pool.record_delivery(executor, executor.tasks[message.task_id].segments[-1])
             case TaskDone():
                 self._finish_task(pool, executor, message)
@@ -190,7 +213,8 @@ class Supervision:
             return
         pool = self.get_pool(executor)
         self._context.ledger.set_heap(executor_id, sample.heap_bytes)
-        pool.monitor.record_heap(executor, sample.heap_bytes)
+        if not executor.is_stalled:
+            pool.monitor.record_heap(executor, sample.heap_bytes)
         if sample.status.step != executor.status.step:
             pool.monitor.finish_step(executor)
         executor.record_sample(sample, elapsed_s)
@@ -217,7 +241,8 @@ class Supervision:
         if not executor.is_stopping:
             self._remove_from_pool(executor, event.status)
             self._attribute_crash(executor, event.exit_code)
-        if executor.fault is not None:
+        # A device may have no room for a spare, which is no fault of the stage.
+        if executor.fault is not None and not executor.is_spare:
             self._count_fault(pool, executor, executor.fault)
         self._context.ledger.set_heap(executor.executor_id, 0)
         if executor.block_offset is not None:
@@ -231,7 +256,7 @@ class Supervision:
         lost_ids = needed_ids.intersection(pool.find_dependent_attempts(executor))
         self._flow.settle_attempts(lost_ids, "retry")
         for task in reversed(executor.tasks.values()):
-            self._flow.requeue_segments(pool.stage_index, task.segments)
+            self._requeue_segments(executor, task.segments)
 
     def fail_input(
         self, executor: ExecutorState, kind: FailureKind, error_type: str, problem: str
@@ -268,9 +293,12 @@ class Supervision:
             row_key=None if executor.status.row_key == UNKNOWN_ROW else executor.status.row_key,
             exact_row_key=executor.status.exact_row_key,
         )
+        status = executor.status
         if kind == "crash":
-            status = executor.status
             failure = replace(failure, row_index=status.row_index, running_rows=status.running_rows)
+        elif kind == "timeout":
+            row_index = status.row_index if self.get_pool(executor).is_batched else None
+            failure = replace(failure, row_index=row_index, is_cpu_bound=executor.is_computing)
         output_time_s = self.get_pool(executor).replacement.output_time_s
         times_s = (output_time_s, self._success_times_s.get(stage_name))
         if ages_s := [self._context.now_s - time_s for time_s in times_s if time_s is not None]:
@@ -280,6 +308,12 @@ class Supervision:
 
     def get_stage_name(self, executor: ExecutorState) -> str:
         return executor.status.select_stage(self.get_pool(executor).stages).name
+
+    def _requeue_segments(self, executor: ExecutorState, segments: list[Segment]) -> None:
+        reassigned_ids = executor.reassigned_ids
+        self._flow.release_segments([s for s in segments if s.attempt_id in reassigned_ids])
+        segments = [segment for segment in segments if segment.attempt_id not in reassigned_ids]
+        self._flow.requeue_segments(executor.stage_index, segments)
 
     def _renew_executors(self) -> None:
         """Replace the user's executors, so that a value that is fixed per process changes."""
@@ -329,6 +363,8 @@ class Supervision:
 
     def _accept_output(self, pool: Pool, executor: ExecutorState, message: EmitBlock) -> None:
         segments = message.segments
+        if reassigned_ids := executor.reassigned_ids:
+            segments = [item for item in segments if item.attempt_id not in reassigned_ids]
         stages = pool.stages[: message.stage_count or None]
         if message.requeue_offset is not None:
             stages = stages[: message.requeue_offset]
@@ -402,21 +438,21 @@ class Supervision:
         if -exit_code in _EXTERNAL_SIGNALS:
             if self.get_pool(executor).runs_user_code:
                 self.fail_input(executor, "killed", "ExecutorKilled", problem)
-        elif executor.status.attempt_id != NO_ATTEMPT and self._unbatch_inputs(executor):
             return
-        elif not self.fail_input(executor, "crash", "ExecutorCrashed", problem):
+        if executor.tasks:
+            self.get_pool(executor).loss_time_s = self._context.now_s
+        if not (
+            self._unbatch_inputs(executor)
+            or self.fail_input(executor, "crash", "ExecutorCrashed", problem)
+        ):
             message = f"stage {self.get_stage_name(executor)!r} {problem}"
             executor.record_fault(ExecutorFault(message, is_crash=True))
 
     def _unbatch_inputs(self, executor: ExecutorState) -> bool:
-        """If `executor` is running a batch of several rows, run its inputs one row at a time."""
-        pool = self.get_pool(executor)
-        if not (pool.is_batched and executor.status.row_count > 1):
-            return False
-        positions = executor.get_in_flight_attempts().values()
-        self._flow.isolated_positions.update(positions)
-        self._flow.unbatched_positions.update(positions)
-        return True
+        """If `executor` is running a batch of several rows, run them again one at a time."""
+        if is_batch := self.get_pool(executor).is_batched and executor.status.row_count > 1:
+            self.mark_suspects(executor, executor.get_in_flight_attempts())
+        return is_batch
 
     def _count_fault(self, pool: Pool, executor: ExecutorState, fault: ExecutorFault) -> None:
         message = fault.message
@@ -459,12 +495,13 @@ class Supervision:
         if result == "done" and self._flow.isolated_positions:
             positions = {attempt.position for attempt in attempts if attempt.role != "canary"}
             self._flow.isolated_positions -= positions
-            self._flow.unbatched_positions -= positions
+            for position in positions & self._flow.suspect_indexes.keys():
+                del self._flow.suspect_indexes[position]
         unfinished = {item.attempt_id: item for item in attempts if item.may_have_unwritten_rows}
         if not unfinished:
             return
         for pool in self._pools.values():
-            for executor in pool.executors:
+            for executor in (*pool.executors, *pool.detached):
                 if discarded_ids := unfinished.keys() & executor.get_in_flight_attempts():
                     self._mark_started_attempts(executor, unfinished)
                     message = DiscardAttempts(sorted(discarded_ids))

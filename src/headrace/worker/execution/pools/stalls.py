@@ -1,0 +1,161 @@
+"""Calls that seem to hang. They run on until `timeout_s`, but hold up no other input.
+
+The executor of such a call is *detached*: it leaves `Pool.executors`, and so counts against neither
+the stage's executors nor the cores. The ledger charges it as before. See journal/stalled-calls.md.
+"""
+
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.worker.commands import LowerPriority
+from headrace.worker.context import RunContext
+from headrace.worker.execution.attempts.dataflow import MIN_ARENA_LIMIT_BYTES, Dataflow
+from headrace.worker.execution.pools.executor_state import ExecutorState
+from headrace.worker.execution.pools.pool import Pool
+from headrace.worker.execution.pools.supervision import Supervision
+
+# The plan follows a preemption within this time.
+_PREEMPTION_INTERVAL_S = 1.0
+
+
+class StallHandler:
+    def __init__(
+        self, context: RunContext, flow: Dataflow, pools: list[Pool], supervision: Supervision
+    ) -> None:
+        self._context = context
+        self._flow = flow
+        self._pools = pools
+        self._supervision = supervision
+        self._next_preemption_s = 0.0
+
+    def handle_tick(self) -> None:
+        """Act on the samples of this tick."""
+        for pool in self._pools:
+            for executor in [*pool.executors, *pool.detached] if pool.runs_user_code else ():
+                if pool.monitor.is_stalled(executor):
+                    self._handle_stall(pool, executor)
+                elif executor.is_stalled:
+                    executor.end_stall()
+                    pool.attach_executor(executor)
+        if self._context.now_s >= self._next_preemption_s:
+            self._preempt_youngest()
+
+    def list_stalled_inputs(self) -> dict[int, int]:
+        """Return the stage index by position, for the calls that have outlasted a short outage."""
+        indexes = {}
+        for pool in self._pools:
+            for executor in [*pool.executors, *pool.detached]:
+                attempt_ids = executor.stalled_ids if _is_long(executor) else ()
+                for attempt in filter(None, map(self._flow.attempts.get, attempt_ids)):
+                    offset = executor.status.activity * (len(pool.stages) > 1)
+                    indexes[attempt.position] = pool.stage_index + offset
+        return indexes
+
+    def _handle_stall(self, pool: Pool, executor: ExecutorState) -> None:
+        is_overdue = pool.monitor.is_overdue(executor)
+        if not executor.is_stalled:
+            attempt_id = _identify_attempt(pool, executor)
+            if pool.is_concurrent and attempt_id is None and not is_overdue:
+                return  # All its inputs would start again.
+            executor.begin_stall(attempt_id, pool.counters.batch_count)
+        if executor in pool.executors and self._may_detach(pool, executor):
+            pool.detach_executor(executor)
+        self._reassign_attempts(pool, executor)
+        if executor in pool.detached and self._is_obsolete(executor):
+            self._supervision.stop_executor(executor)
+        elif is_overdue and _is_long(executor) and executor.is_computing:
+            self._yield_core(executor)
+
+    def _may_detach(self, pool: Pool, executor: ExecutorState) -> bool:
+        """A call under `max_concurrency` keeps its share. A slot passes only to a loaded spare."""
+        if pool.stages[0].max_concurrency:
+            return False
+        if not pool.layout.slot_count:
+            return True
+        if is_overdue := pool.monitor.is_overdue(executor):
+            pool.loss_time_s = self._context.now_s
+        spares = [spare for spare in pool.spares if spare.slot_index == executor.slot_index]
+        return is_overdue and any(spare.is_ready for spare in spares)
+
+    def _reassign_attempts(self, pool: Pool, executor: ExecutorState) -> None:
+        """Let other executors run the attempts that wait behind the call, or share its batch."""
+        positions = executor.get_in_flight_attempts()
+        kept_ids = set(executor.stalled_ids)
+        if not kept_ids and pool.is_batched and executor.tasks:
+            batch_ids = {s.attempt_id for s in next(iter(executor.tasks.values())).segments}
+            if executor in pool.executors:
+                kept_ids = batch_ids
+            else:
+                self._supervision.mark_suspects(executor, batch_ids)
+        if not (attempt_ids := (positions.keys() & self._flow.attempts.keys()) - kept_ids):
+            return
+        # An isolated input shares no task, so it starts again for this reason only once.
+        lost_ids = attempt_ids.intersection(pool.find_dependent_attempts(executor))
+        self._flow.isolated_positions.update(positions[key] for key in lost_ids)
+        self._flow.settle_attempts(sorted(lost_ids), "retry")
+        segments = executor.reassign_attempts(attempt_ids - lost_ids)
+        self._flow.requeue_segments(pool.stage_index, self._flow.copy_segments(segments))
+
+    def _is_obsolete(self, executor: ExecutorState) -> bool:
+        """A batch runs on after its rows are reassigned: its end shows how long a call can take."""
+        has_result = executor.stalled_ids or not executor.reassigned_ids
+        return bool(has_result) and all(map(self._flow.is_obsolete, executor.list_segments()))
+
+    def _yield_core(self, executor: ExecutorState) -> None:
+        """One call keeps its priority, so that valid ones end and raise the threshold for all."""
+        if not executor.has_low_priority and any(
+            other.is_stalled
+            and other.is_computing
+            and other.step_s >= executor.step_s
+            and not (other is executor or other.has_low_priority or other.is_stopping)
+            for other in self._supervision.executors.values()
+        ):
+            executor.record_low_priority()
+            self._context.emit(LowerPriority(executor.executor_id))
+
+    def _preempt_youngest(self) -> None:
+        """Stop a detached executor whose memory other rows need. Its input becomes a suspect.
+
+        The oldest call is never stopped, so every call reaches its end or its timeout in turn. Nor
+        is one since which its stage has finished nothing, as in an outage.
+        """
+        detached = [(pool, executor) for pool in self._pools for executor in pool.detached]
+        oldest = max((e for _, e in detached if e.stalled_ids), key=_get_age, default=None)
+        candidates = [
+            executor
+            for pool, executor in detached
+            if executor is not oldest
+            and executor.stall_batch_count != pool.counters.batch_count
+            and pool.monitor.is_overdue(executor)
+        ]
+        if candidates and self._is_memory_needed():
+            executor = min(candidates, key=lambda e: (bool(e.stalled_ids), _get_age(e)))
+            self._supervision.mark_suspects(executor, executor.stalled_ids)
+            self._supervision.stop_executor(executor)
+            self._next_preemption_s = self._context.now_s + _PREEMPTION_INTERVAL_S
+
+    def _is_memory_needed(self) -> bool:
+        flow = self._flow
+        is_short = flow.planned_free_bytes < MIN_ARENA_LIMIT_BYTES or any(
+            pool.plan.is_memory_limited for pool in self._pools
+        )
+        has_rows = any(p.queue and not (p.is_writer or p.is_suspect_next) for p in self._pools)
+        return flow.has_overdue_request or (is_short and has_rows)
+
+
+def _identify_attempt(pool: Pool, executor: ExecutorState) -> int | None:
+    """Return the attempt whose row the executor's call has, unless it has several rows."""
+    status, positions = executor.status, executor.get_in_flight_attempts()
+    if pool.is_batched and status.row_count > 1:
+        return None
+    if status.attempt_id != NO_ATTEMPT:
+        return status.attempt_id
+    return next(iter(positions)) if len(positions) == 1 else None
+
+
+def _is_long(executor: ExecutorState) -> bool:
+    """A suspect is stalled sooner, but an outage may explain that."""
+    return executor.step_s > MIN_OUTAGE_TIMEOUT_S
+
+
+def _get_age(executor: ExecutorState) -> float:
+    return executor.step_s
