@@ -15,8 +15,8 @@ from headrace.worker.state import WorkerState
 
 @pytest.mark.parametrize(
     ("finished_step_s", "step_s", "activity", "expected_stalled"),
-    [(1, 90, 0, True), (1, 30, 0, False), (120, 90, 0, False), (1, 90, BLOCKED, False)],
-    ids=["stalled", "far from the timeout", "always slow", "backpressure"],
+    [(1, 90, 0, True), (1, 15, 0, False), (120, 90, 0, False), (1, 90, BLOCKED, False)],
+    ids=["stalled", "short outage", "always slow", "backpressure"],
 )
 def test_stalled_input(pools, finished_step_s, step_s, activity, expected_stalled):
     monitor, (executor,) = pools[1].monitor, pools[1].executors
@@ -33,8 +33,8 @@ def test_stalled_input(pools, finished_step_s, step_s, activity, expected_stalle
 @pytest.mark.parametrize(("offset_s", "expected_stalled"), [(-0.01, False), (0.01, True)])
 @pytest.mark.parametrize(
     ("timeout_s", "finished_step_s", "threshold_s"),
-    [(10, 0.1, 16), (30, 0.1, 16), (600, 0.1, 60), (600, 120, 120)],
-    ids=["short timeout", "minimum outage", "share of the timeout", "longest step"],
+    [(10, 0.1, 16), (30, 0.1, 16), (600, 0.1, 16), (600, 120, 240)],
+    ids=["short timeout", "minimum outage", "long timeout", "longest step"],
 )
 def test_step_is_stalled_exactly_from_its_threshold(
     pools, timeout_s, finished_step_s, threshold_s, offset_s, expected_stalled
