@@ -150,6 +150,8 @@ class CoordinatorHost(Host):
             case commands.Commit(job_id):
                 self._commit, self._copies = command, {}
                 self._run_operation(job_id, self._apply_commit)
+            case commands.DeleteParts():
+                pass
             case commands.FinishRewrite(job_id, task_id, outcome):
                 task = self._awaited_tasks.pop(task_id)
                 if isinstance(outcome, RewriteResult) and outcome.file:

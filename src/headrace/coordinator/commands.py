@@ -1,6 +1,8 @@
 """The outputs of the coordinator's state machine."""
 
 import math
+from typing import Protocol
+from weakref import WeakValueDictionary
 
 from msgspec import Struct, field
 from pyroaring import BitMap
@@ -14,6 +16,7 @@ from headrace.protocol.messages.control import (
 from headrace.protocol.messages.job import JobSpec, WorkerSpec
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry, OutputFiles, TypeCheck
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.requests import Reply
 from headrace.protocol.messages.rewrite import RewriteOutcome
 from headrace.protocol.messages.scan import ScanResult
@@ -50,6 +53,8 @@ class SendLease(Struct):
     max_row_bytes: float = math.inf
     # For a repeated replay: vary what the table does not know about the inputs' source rows.
     is_repetition: bool = False
+    # By position: the `InputRecord.stored_parts` of the inputs that have any.
+    stored_parts: dict[int, tuple[PartId, ...]] = {}
 
 
 class CloseConnection(Struct):
@@ -133,6 +138,13 @@ class ExtendManifest(Struct):
     is_last: bool
 
 
+class DeleteParts(Struct):
+    """Delete stored parts of the job's run. It has no result."""
+
+    job_id: str
+    parts: list[PartId]
+
+
 class FinishRewrite(Struct):
     """Pass on the outcome of one task of `RewritesRequested`."""
 
@@ -199,6 +211,7 @@ Command = (
     | OpenRun
     | Commit
     | ExtendManifest
+    | DeleteParts
     | FinishRewrite
     | CompareOutputs
     | ApplyVerdict
@@ -208,11 +221,17 @@ Command = (
 )
 
 
+class _PartFinder(Protocol):
+    def find_parts(self, positions: BitMap) -> dict[int, tuple[PartId, ...]]: ...
+
+
 class Outbox:
     """Collects the commands that one event causes, and addresses those for workers."""
 
     def __init__(self) -> None:
         self.connection_ids: dict[str, int] = {}
+        # By the id of each open run.
+        self.part_finders: WeakValueDictionary[str, _PartFinder] = WeakValueDictionary()
         self._commands: list[Command] = []
 
     def add_command(self, command: Command) -> None:
@@ -237,6 +256,8 @@ class Outbox:
         share = MAX_ROW_SHARE if is_requested else MAX_UNREQUESTED_ROW_SHARE
         max_row_bytes = max(share * worker.memory_bytes, LEASE_MESSAGE_BYTES)
         lease = SendLease(connection_id, run_id, positions.copy(), max_row_bytes, is_repetition)
+        if finder := self.part_finders.get(run_id):
+            lease.stored_parts = finder.find_parts(positions)
         self.add_command(lease)
 
     def take_commands(self) -> list[Command]:

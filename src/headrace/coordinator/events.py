@@ -7,6 +7,7 @@ from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import WorkerMessage
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import ErrorEntry
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.requests import Request
 from headrace.protocol.messages.rewrite import ReplacementGroup, RewriteTask
 from headrace.protocol.messages.scan import ScanTask
@@ -56,6 +57,8 @@ class RunSnapshot(Struct, kw_only=True):
     elapsed_s: float = 0.0
     # What opening the table changed in it, such as a migration, for the job's history.
     notices: list[str] = field(default_factory=list)
+    # What the run has stored under earlier coordinators.
+    stored_parts: list[PartId] = field(default_factory=list)
     # The files and libraries that the table has recorded.
     observations: list[Observation] = field(default_factory=list)
     # The manifest grows by the inputs that these tasks and their successors find.

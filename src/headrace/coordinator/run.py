@@ -23,6 +23,7 @@ from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.commit.replacements import ReplacementBuffer
 from headrace.coordinator.commit.rewrites import RewriteLeases
+from headrace.coordinator.commit.stored_parts import PartRegistry
 from headrace.coordinator.commit.type_conflicts import TypeConflicts
 from headrace.coordinator.events import (
     ManifestExtension,
@@ -139,6 +140,8 @@ class Run:
             ReplacementBuffer(groups, self.leases, is_recovered=job.is_recovered),
             self.agreement.list_observations,
         )
+        self._parts = outbox.part_finders[run_id] = PartRegistry(job.job_id, outbox)
+        self._parts.add_parts(snapshot.stored_parts, self.leases.outstanding)
         self.rewrites = RewriteLeases(job.job_id, run_id, outbox, self._expects_larger_writer)
         # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly
         # failing inputs to the next one.
@@ -327,6 +330,8 @@ class Run:
                 self._outcomes.handle_failures(worker_id, message.inputs, time_s)
             case control.ReportCanaries():
                 self._handle_canaries(worker_id, message, time_s)
+            case control.ReportParts():
+                self._handle_parts(message)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
             case control.ReportScan():
@@ -366,6 +371,7 @@ class Run:
             self._outcomes.reject_conflicting_inputs()
         bundles = self._commits.finish_commit()
         self._progress.record_commit(bundles, errors)
+        self._parts.remove_outcomes(bundles, errors)
         self._checks.recent_outputs.record_commit(bundles)
 
     def handle_replay_event(self, event: SampleSelected | OutputsCompared | VerdictApplied) -> None:
@@ -590,6 +596,9 @@ class Run:
             return
         self._outcomes.handle_bundle(worker_id, report, time_s)
         self._pairing.schema = self._outcomes.schema
+
+    def _handle_parts(self, report: control.ReportParts) -> None:
+        self._parts.handle_report(report, self.leases.outstanding)
 
     def _retire_worker(self, worker_id: str, time_s: float) -> None:
         """Give the worker no new work. It keeps its leases."""

@@ -16,6 +16,8 @@ class StageInstance(NamedTuple):
 
     function: Callable[[Any], Any]
     activate_classes: Callable[[], None]
+    # The function of `flat_map(split=)`.
+    split: Callable[[Any], Any] | None = None
 
 
 def construct_instance(stage: StageSpec) -> StageInstance:
@@ -27,7 +29,9 @@ def construct_instance(stage: StageSpec) -> StageInstance:
             stack.enter_context(apply_torch_state(stage.torch_state))
         for detector in detectors:
             stack.enter_context(detector.check_constructor())
-        return StageInstance(factory(), class_state.activate_classes)
+        return StageInstance(
+            factory(), class_state.activate_classes, getattr(factory, "split", None)
+        )
 
 
 def may_remember_rows(stage: StageSpec, instance: StageInstance) -> bool:

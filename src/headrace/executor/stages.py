@@ -208,24 +208,28 @@ def convert_tensors(row: Row) -> Row:
     }
 
 
-def validate_row(row: object, stage: StageSpec) -> Row:
+def validate_row(row: object, stage: StageSpec, option: str = "") -> Row:
+    """`option` names the stage's parameter that has the function, if that is not `fn`."""
     if type(row) is dict or type(row) is Columns:
         return row
     if isinstance(row, Mapping):
         return dict(row)
     verb = "yielded" if stage.kind == "flat_map" else "returned"
-    raise _build_type_error(stage, verb, row, "a dict")
+    raise _build_type_error(stage, verb, row, "a dict", option)
 
 
-def validate_rows(rows: object, stage: StageSpec) -> Iterable[object]:
+def validate_rows(rows: object, stage: StageSpec, option: str = "") -> Iterable[object]:
     if isinstance(rows, Mapping) or not isinstance(rows, Iterable):
-        raise _build_type_error(stage, "returned", rows, "an iterator of dicts")
+        raise _build_type_error(stage, "returned", rows, "an iterator of dicts", option)
     return rows
 
 
-def _build_type_error(stage: StageSpec, verb: str, value: object, expected: str) -> Exception:
+def _build_type_error(
+    stage: StageSpec, verb: str, value: object, expected: str, option: str = ""
+) -> Exception:
     method = "flat_map_groups" if stage.is_grouped else stage.kind
-    message = f"stage {stage.name!r} {verb} {type(value).__name__}; {method} expects {expected}"
+    subject = f"{option}= of stage {stage.name!r}" if option else f"stage {stage.name!r}"
+    message = f"{subject} {verb} {type(value).__name__}; {method} expects {expected}"
     if inspect.iscoroutine(value) or inspect.isasyncgen(value):
         message += ". Pass the async function itself to map or flat_map, with fn_args if needed."
     return StageContractError(message)

@@ -109,13 +109,23 @@ class Pipeline:
         """Replace each row with the dict `fn(row)`. `fn` may be an `async def`."""
         return self._add_stage(build_stage("map", fn, options))
 
-    def flat_map(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
+    def flat_map(
+        self,
+        fn: Callable[..., Any],
+        split: Callable[..., Any] | None = None,
+        **options: Unpack[StageOptions],
+    ) -> Self:
         """Replace each row with the dicts in `fn(row)`. Backpressure suspends a generator.
 
         `fn` may be an `async def`. Otherwise, a class or callable object gets all rows of an input
         in order, in one executor, and one input at a time.
+
+        Args:
+            split: `split(row)` yields small rows whose outputs, in order, equal those of `fn(row)`.
+                Any executor may run one, and a retry repeats only the unfinished ones. It applies
+                to a pipeline's first `flat_map`, unless a later stage needs its rows in order.
         """
-        return self._add_stage(build_stage("flat_map", fn, options))
+        return self._add_stage(build_stage("flat_map", fn, options, split=split))
 
     def flat_map_groups(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
         """Replace the rows of each input with the dicts in `fn(rows)`.
@@ -469,7 +479,8 @@ class Pipeline:
             # Before the first flat_map, an input has one row.
             is_expanded = any(earlier.kind == "flat_map" for earlier in specs)
             has_ordered_stage = any(later.is_stateful for later in self.stages[index + 1 :])
-            can_split = isinstance(stage.fn, _STREAM_DECODERS) and hasattr(stage.fn, "split_row")
+            has_split = stage.factory is not None and stage.factory.split is not None
+            can_split = has_split or isinstance(stage.fn, _STREAM_DECODERS)
             root_uri = stage.fn.root_uri if isinstance(stage.fn, FileStorer) else ""
             spec = StageSpec(
                 name=name,
@@ -488,6 +499,7 @@ class Pipeline:
                 is_async=stage.is_async,
                 reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
                 is_splittable=not is_expanded and not has_ordered_stage and can_split,
+                is_deterministic=type(stage.fn) in _STREAM_DECODERS,
                 # A subclass may keep its frames.
                 fresh_column="frame" if type(stage.fn) is VideoDecoder else None,
                 feeds_writer=self.table_uri is not None and index == len(self.stages) - 2,

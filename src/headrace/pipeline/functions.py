@@ -28,6 +28,7 @@ class StageFactory:
     kwargs: dict[str, Any] = field(default_factory=dict)
     constructor_args: tuple[Any, ...] = ()
     constructor_kwargs: dict[str, Any] = field(default_factory=dict)
+    split: Callable[[Row], Any] | None = None
 
     def __call__(self) -> Callable[[Any], Any]:
         function = self.fn

@@ -93,6 +93,7 @@ def build_stage(
     batch_size: int | None = None,
     ragged_columns: Iterable[str] = (),
     is_grouped: bool = False,
+    split: Callable[..., Any] | None = None,
 ) -> Stage:
     """Return the stage that `fn` and `options` describe, or raise `ConfigurationError`."""
     label = default_name or ("flat_map_groups" if is_grouped else kind)
@@ -120,12 +121,14 @@ def build_stage(
         raise ConfigurationError(f"{call}: only flat_map accepts a generator function")
     if kind not in ("fetch", "write") and not callable(fn):
         raise ConfigurationError(f"{label}() needs a function or a class, not {type(fn).__name__}")
+    if split is not None:
+        _check_split(call, split, is_async=is_async)
     # A class, a callable object or a method.
     has_instance = not inspect.isfunction(function)
     namespaces = (frame.f_globals for frame, _ in traceback.walk_stack(inspect.currentframe()))
     return Stage(
         kind=kind,
-        factory=None if fn is None else _build_factory(call, fn, options),
+        factory=None if fn is None else _build_factory(call, fn, options, split),
         default_name=default_name or function_name or label,
         name=name,
         resources=_validate_stage_resources(options.get("resources")),
@@ -247,7 +250,17 @@ def _has_property(fn: object, *predicates: Callable[[object], bool]) -> bool:
     return any(predicate(function) for predicate in predicates for function in functions)
 
 
-def _build_factory(label: str, fn: Callable[..., Any], options: Mapping[str, Any]) -> StageFactory:
+def _check_split(label: str, split: Any, *, is_async: bool) -> None:
+    if isinstance(split, type) or not callable(split):
+        raise ConfigurationError(f"{label}: split must be a function of a row, not {split!r}")
+    if is_async or _has_property(split, inspect.iscoroutinefunction, inspect.isasyncgenfunction):
+        raise ConfigurationError(f"{label}: with split=, neither fn nor split may be async")
+    _check_arguments(f"{label}: split must accept a row", split, ({},), {})
+
+
+def _build_factory(
+    label: str, fn: Callable[..., Any], options: Mapping[str, Any], split: Callable[..., Any] | None
+) -> StageFactory:
     for option in ("fn_args", "fn_constructor_args"):
         value = options.get(option)
         if isinstance(value, str | bytes) or not isinstance(value, Iterable | None):
@@ -258,6 +271,7 @@ def _build_factory(label: str, fn: Callable[..., Any], options: Mapping[str, Any
         dict(options.get("fn_kwargs") or {}),
         tuple(options.get("fn_constructor_args") or ()),
         dict(options.get("fn_constructor_kwargs") or {}),
+        split,
     )
     if isinstance(fn, type):
         if "__call__" not in dir(fn):

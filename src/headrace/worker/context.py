@@ -20,7 +20,7 @@ from headrace.protocol.messages.status import LogRecord
 from headrace.units import KIB
 from headrace.worker.call_shares import CallShares
 from headrace.worker.commands import Command, ReleasePages, SendToCoordinator
-from headrace.worker.planning.averages import RateMeter
+from headrace.worker.planning.averages import RateMeter, WeightedMean
 
 _MAX_LOG_RECORDS_PER_HEARTBEAT = 200
 
@@ -49,6 +49,8 @@ class RunContext:
         self.allocations = RateMeter(0.5)
         # Whether the plan's throughput is limited by something other than the cores.
         self.has_free_cores = True
+        # The rows per second that one executor of the splittable stage passes on.
+        self.split_row_rate = WeightedMean()
         self.commands: list[Command] = []
         self.logs: deque[LogRecord] = deque(maxlen=_MAX_LOG_RECORDS_PER_HEARTBEAT)
         self.ledger = Ledger(

@@ -203,6 +203,8 @@ class WorkerState:
             case control.ResolveBundle():
                 self.must_request_exit |= event.is_held
                 self._bundles.handle_resolution(event)
+            case control.UpdateObservations():
+                self._bundles.parts.accept_observations(event.accepted)
             case control.AllowExit():
                 self.must_request_exit = False
             case control.AssignPeers():

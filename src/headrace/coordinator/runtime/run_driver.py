@@ -11,6 +11,7 @@ import traceback
 from collections.abc import Awaitable, Callable
 from contextlib import closing
 from functools import partial
+from itertools import chain
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec.structs import replace
@@ -30,6 +31,7 @@ from headrace.errors import FencedError, HeadraceError
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import GrantLease
 from headrace.protocol.messages.job import InputRecord, JobSpec
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.source import ManifestSource
 from headrace.protocol.truncation import omit_long_uri
 from headrace.storage.failures import retry_while_unavailable
@@ -92,6 +94,7 @@ class RunDriver:
         self.worker_pool = WorkerPool(job_id, handle_event)
         self._table_thread = SerialThread("headrace-table")
         self._manifest_thread = SerialThread("headrace-manifest")
+        self._part_thread = SerialThread("headrace-parts")
         self._comparison_slots = asyncio.Semaphore(_MAX_COMPARISON_COUNT)
         self._stop = threading.Event()
         self._storage: RunStorage | None = None
@@ -152,7 +155,13 @@ class RunDriver:
         if (errors := await self._run_operation(self._table_thread, operation)) is not None:
             self._handle_event(events.CommitFinished(time.monotonic(), self._job_id, errors))
 
+    async def delete_parts(self, parts: list[PartId]) -> None:
+        delete = partial(self._get_storage().parts.delete_parts, parts)
+        await self._run_operation(self._part_thread, delete)
+
     async def finish_run(self) -> None:
+        delete = self._get_storage().parts.delete_remaining_parts
+        await self._run_operation(self._part_thread, delete)
         operation = self._get_storage().finish_run
         if (message := await self._run_operation(self._table_thread, operation)) is not None:
             self._handle_event(events.RunFinished(time.monotonic(), self._job_id, message))
@@ -171,6 +180,8 @@ class RunDriver:
         if result is None:
             return []
         parts, total_bytes = result
+        for record in chain.from_iterable(parts) if lease.stored_parts else ():
+            record.stored_parts = lease.stored_parts.get(record.position, ())
         record_bytes = total_bytes // len(lease.positions)
         self._handle_event(events.LeaseMeasured(time.monotonic(), self._job_id, record_bytes))
         return [GrantLease(lease.run_id, records) for records in parts]
@@ -188,6 +199,7 @@ class RunDriver:
             operation.cancel()
         closed = self._table_thread.submit_call(self._close_storage)
         self._table_thread.close()
+        self._part_thread.close()
         return asyncio.wrap_future(closed)
 
     async def _select_sample(self) -> None:

@@ -18,6 +18,7 @@ from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import ManifestExtension, RunSnapshot
 from headrace.coordinator.replay.job_replay import needs_replay
 from headrace.coordinator.runtime.manifest_extender import ManifestExtender
+from headrace.coordinator.runtime.part_directory import PartDirectory
 from headrace.coordinator.runtime.replay_inputs import ReplayInputs
 from headrace.coordinator.runtime.source_tables import check_other_table, check_withdrawn_ids
 from headrace.errors import TableError
@@ -76,6 +77,7 @@ class RunStorage:
                     self._find_duplicates()  # A job that this refuses fences no other.
                 check_other_table(spec, table := prefetch.take_table())
             self.store = table.store
+            self.parts = PartDirectory(table.store, job_id, spec)
             if admission:
                 marker = build_marker(table.log, admission, is_tentative=True)
                 write_marker(table.store, job_id, marker)
@@ -147,6 +149,7 @@ class RunStorage:
             row_count=committer.job_totals.row_count,
             elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
         )
+        snapshot.stored_parts = self.parts.load_parts(snapshot.run_id)
         is_needed = partial(needs_replay, self._spec, snapshot)
         snapshot.needs_replay = is_needed(has_rows=committer.has_rows) or (
             committer.has_outcomes

@@ -120,13 +120,18 @@ class ExecutorContext:
             self._outbox.clear()
             self._flush_s = time.monotonic()
 
-    def receive_message(self, wakeup_fd: int | None = None) -> SupervisorMessage | None:
-        """Wait for a message other than a grant. Return None if `wakeup_fd` is readable first."""
+    def receive_message(
+        self, wakeup_fd: int | None = None, timeout_s: float | None = None
+    ) -> SupervisorMessage | None:
+        """Wait for a message other than a grant.
+
+        Return None if `wakeup_fd` is readable first, or nothing arrives for `timeout_s`.
+        """
         fds = [self.channel.fileno()] + ([] if wakeup_fd is None else [wakeup_fd])
         while not self._inbox:
             if not self._read_channel(timeout_s=0):
                 self.flush_messages()
-                if wakeup_fd in wait_until_readable(fds):
+                if wait_until_readable(fds, timeout_s) != fds[:1]:
                     return None
         return self._inbox.popleft()
 
@@ -168,6 +173,7 @@ class ExecutorContext:
         row_count: int | None = None,
         *,
         is_order_checked: bool = False,
+        split_row_count: int = 0,
     ) -> None:
         """Report `task` and the heap, without the `buffer_bytes` that would look like a leak."""
         heap_bytes = self.measure_heap() - buffer_bytes
@@ -175,7 +181,7 @@ class ExecutorContext:
         done = TaskDone(task.task_id, busy_s, heap_bytes, call_count, row_count, cpu_s)
         offsets = range(len(self.config.stages))
         done.success_ages_s = tuple(map(self.history.get_success_age, offsets))
-        done.is_order_checked = is_order_checked
+        done.is_order_checked, done.split_row_count = is_order_checked, split_row_count
         self.send_message(done)
 
     def take_cpu_time(self) -> float:

@@ -10,6 +10,7 @@ from headrace.batch.sequence import extend_path
 from headrace.batch.strided import StridedLayout
 from headrace.executor.process.context import ExecutorContext
 from headrace.protocol.messages.executor import EmitBlock, RequestBlock
+from headrace.protocol.messages.parts import PartMarker
 from headrace.protocol.messages.segment import NO_BLOCK, Segment
 from headrace.units import MIB
 
@@ -72,6 +73,11 @@ class SegmentWriter:
     def has_partial_output(self) -> bool:
         """Whether the current input segment has a closed output segment."""
         return self._index > 0
+
+    @property
+    def next_index(self) -> int:
+        """The index of the open output segment among those of the current input segment."""
+        return self._index
 
     def prefetch_block(self) -> None:
         """Request the next block without waiting for it, and send all buffered messages.
@@ -149,6 +155,14 @@ class SegmentWriter:
         """Make the next row of the input start another segment."""
         if self._row_count:
             self._cut_segment(is_last=False)
+
+    def append_marker(self, marker: PartMarker) -> None:
+        """Append a segment without rows, which goes straight to the writer."""
+        self.close_segment()
+        self._cut_segment(is_last=False)
+        self._segments[-1].marker = marker
+        if marker.first_child_index is None:
+            self._first_row_index += marker.stop - marker.start
 
     def end_input(self) -> None:
         assert self._source is not None

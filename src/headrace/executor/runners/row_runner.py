@@ -5,17 +5,20 @@ import math
 import time
 from collections import deque
 from collections.abc import Iterable
-from typing import Any, NoReturn
+from typing import NoReturn
 
 from headrace.batch.columns import Columns, Row
 from headrace.batch.sequence import is_last_path, is_next_path
+from headrace.batch.splits import SplitMismatchError
 from headrace.executor.process.allocator import FrameRetention
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.process.threads import set_thread_count
 from headrace.executor.runners.output import Destination, SegmentWriter
+from headrace.executor.runners.splitting import InputSplitter
 from headrace.executor.stages import Rows, StageChain, convert_tensors
 from headrace.executor.state_checks.state_guard import StaleExecutorError, StateGuard
-from headrace.protocol.messages.executor import ReplaceExecutor, RunTask, TrimTask
+from headrace.protocol.messages.executor import PartsRejected, ReplaceExecutor, RunTask, TrimTask
+from headrace.protocol.messages.parts import RejectedParts
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ROW
 
@@ -50,6 +53,18 @@ class RowRunner:
             self._instances,
         )
         self._guard.enable_retries(self._chain)
+        self._splitter: InputSplitter | None = None
+        for offset in (offset for offset, stage in enumerate(stages) if stage.is_splittable):
+            self._splitter = InputSplitter(
+                context,
+                self._output,
+                offset,
+                self._instances[offset],
+                self._chain.runners[offset],
+                self._begin_requeue,
+                self._check_task,
+            )
+            self._chain.runners[offset] = self._splitter.transform_rows
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.
         self._may_requeue = not self._is_ordered and stages[0].kind != "flat_map"
@@ -101,6 +116,8 @@ class RowRunner:
         context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
         self._output.begin_input(segment)
         self._is_dry_run = self._guard.begin_segment(segment, self._task, chain)
+        if self._splitter and self._task:
+            self._splitter.begin_segment(segment, self._task, is_dry_run=self._is_dry_run)
         rows = self._iterate_input_rows(segment)
         # In a part of an input, a count of rows would depend on where its segments were cut.
         is_whole_input = not segment.path and segment.row_count == 1
@@ -127,6 +144,9 @@ class RowRunner:
             pass
         except StaleExecutorError:
             raise
+        except SplitMismatchError:
+            context.abandoned_ids.add(segment.attempt_id)
+            context.send_message(PartsRejected(segment.attempt_id, RejectedParts()))
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             self._guard.record_failure(segment, error, is_dry_run=self._is_dry_run)
             row_key = context.status.read_status().row_key
@@ -163,8 +183,6 @@ class RowRunner:
             rows = context.read_rows(segment)
             if segment.row_count > 1 and self._may_requeue and not self._is_dry_run:
                 yield from self._iterate_until_overdue(rows, segment.row_count)
-            elif context.config.stages[0].is_splittable:
-                yield from (row for row in rows if not self._split_row(0, row))
             else:
                 yield from rows
             if self._is_last_segment:
@@ -186,13 +204,11 @@ class RowRunner:
             is_overdue = now_s > self._task_start_s + _MAX_TASK_S
             if is_overdue and remaining_count > 1 and row_s * remaining_count > 2 * _MAX_TASK_S:
                 self._row_count -= remaining_count
-                self._requeue_rows(0, rows, segment_rows=math.ceil(_MAX_TASK_S / row_s))
+                self._requeue_rows(rows, segment_rows=math.ceil(_MAX_TASK_S / row_s))
                 return
 
     def _divert_row(self, index: int, row: Row) -> bool:
         """Leave `row` to other executors if they should run fused stage `index` on it."""
-        if self._context.config.stages[index].is_splittable and self._split_row(index, row):
-            return True
         self._check_task()  # A group or a filter may emit nothing for a long time.
         stage_count = self._task.stage_count if self._task else 0
         if not self._is_ordered:  # A block's count may change in the middle of an input.
@@ -211,18 +227,14 @@ class RowRunner:
         self._is_diverted = True
         return True
 
-    def _split_row(self, index: int, row: Row) -> bool:
-        self._context.status.begin_step(index)
-        decoder: Any = self._instances[index].function
-        if parts := decoder.split_row(row):
-            if self._is_dry_run:
-                raise StaleExecutorError
-            self._row_count -= 1
-            self._requeue_rows(index, parts, segment_rows=1)
-        return bool(parts)
+    def _begin_requeue(self) -> None:
+        """The current row is replaced with its parts."""
+        if self._is_dry_run:
+            raise StaleExecutorError
+        self._row_count -= 1
 
-    def _requeue_rows(self, stage_offset: int, rows: Iterable[Row], segment_rows: int) -> None:
-        destination = Destination(requeue_offset=stage_offset)
+    def _requeue_rows(self, rows: Iterable[Row], segment_rows: int) -> None:
+        destination = Destination(requeue_offset=0)
         for index, row in enumerate(rows):
             if index and not index % segment_rows:
                 self._output.close_segment()
@@ -252,7 +264,8 @@ class RowRunner:
         context.retain_abandoned()
         # Waits for output credit count, so that backpressure shrinks the input window.
         busy_s = time.monotonic() - self._task_start_s
-        context.finish_task(task, busy_s, row_count=self._row_count)
+        split_count = self._splitter.take_row_count() if self._splitter else 0
+        context.finish_task(task, busy_s, row_count=self._row_count, split_row_count=split_count)
         self._output.prefetch_block()
 
     def _trim_overdue_task(self) -> None:

@@ -1,5 +1,6 @@
 """The executor of the write stage."""
 
+import time
 from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
@@ -18,6 +19,7 @@ from headrace.protocol.messages.executor import (
     RunScan,
     RunTask,
     ScanDone,
+    SetPartScope,
 )
 from headrace.protocol.messages.rewrite import count_rewrite_slots
 from headrace.protocol.messages.scan import count_scan_slots
@@ -71,13 +73,18 @@ class WriteRunner:
 
     def serve_forever(self) -> NoReturn:
         while True:
-            match self._context.receive_message(self._writer.fileno()):
+            parts, start_s = self._writer.parts, time.monotonic()
+            message = self._context.receive_message(self._writer.fileno(), parts.get_timeout_s())
+            parts.add_idle_time(time.monotonic() - start_s)
+            match message:
                 case RunTask() as task:
                     self._write_task(task)
                 case DiscardAttempts(attempt_ids):
                     self._writer.discard_attempts(attempt_ids)
                 case AdoptSchema(schema):
                     self._writer.adopt_schema(schema)
+                case SetPartScope() as scope:
+                    parts.scope = scope
                 case CloseBundle():
                     self._writer.close_bundle()
                 case RewriteBundle(bundle, conflicts):
@@ -134,6 +141,7 @@ class WriteRunner:
                 segment.path,
                 records,
                 is_replay=is_replay,
+                marker=segment.marker,
             )
 
     def _write_single_rows(self, segments: list[Segment]) -> bool:

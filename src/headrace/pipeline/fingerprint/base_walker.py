@@ -126,6 +126,8 @@ class BaseWalker(ProgramHasher):
         for name in ("args", "kwargs", "constructor_args", "constructor_kwargs"):
             if arguments := getattr(factory, name):
                 self.add_value(f"fn_{name}", arguments)
+        if factory.split is not None:
+            self.add_value("split", factory.split)
 
     def add_value(self, part: str, value: object) -> None:
         self._values.append((part, value))

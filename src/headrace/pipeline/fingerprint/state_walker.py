@@ -118,6 +118,8 @@ class _StateWalker(ProgramHasher):
     def walk_stage(self, kind: str, factory: StageFactory) -> StageState:
         self.hash_value("kind", kind)
         self._pending.append(_Entry("code", fn := factory.fn))
+        if factory.split is not None:
+            self._pending.append(_Entry("split", factory.split))
         is_class = isinstance(fn, type)
         if factory.args or factory.kwargs:
             call = inspect.getattr_static(fn, "__call__") if is_class else fn

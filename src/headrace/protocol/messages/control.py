@@ -14,6 +14,7 @@ from headrace.protocol.messages.failure import FailedInput, Failure
 from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.messages.observation import Observation, ObservationKey
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.reports import PlanGains, StageReport
 from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
 from headrace.protocol.messages.scan import ScanOutcome, ScanTask
@@ -184,6 +185,14 @@ class ReportBundle(RunMessage):
     """Ask for `bundle` to be committed. Reporting it twice is harmless."""
 
     bundle: Bundle
+
+
+class ReportParts(RunMessage):
+    """Parts of the input at `position` that are durable, and parts that no attempt may use."""
+
+    position: int
+    stored_parts: list[PartId]
+    rejected_parts: list[PartId] = []
 
 
 class ReportRewrite(RunMessage):
@@ -406,6 +415,7 @@ WorkerMessage = (
     | ReportFailures
     | ReportBundle
     | ReportCanaries
+    | ReportParts
     | ReportRewrite
     | ReportScan
     | ReportObservations
@@ -430,5 +440,6 @@ RunUpdate = (
     | AssignPeers
     | CloseLinks
     | ResolveBundle
+    | UpdateObservations
 )
-CoordinatorMessage = RunUpdate | StopRun | UpdateObservations
+CoordinatorMessage = RunUpdate | StopRun

@@ -5,7 +5,9 @@ from pyroaring import BitMap
 
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.messages.parts import PartId, RejectedParts, SplitOptions
 from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
 from headrace.protocol.messages.scan import ScanOutcome, ScanTask
 from headrace.protocol.messages.segment import Segment
@@ -77,6 +79,12 @@ class RunTask(_Message):
     max_heap_bytes: int = 0
     # For map_batches: another executor checks that the stage keeps the order of its rows.
     skips_order_probe: bool = False
+    # By attempt id, for a splittable stage: the options that are not the default.
+    split_options: dict[int, SplitOptions] | None = None
+    # The rows that one executor of that stage has lately passed on in `PART_S`, or 0 if unknown.
+    part_rows: int = 0
+    # Few tasks remain, so divide each of these rows into this many, where that is possible.
+    min_part_count: int = 1
 
 
 class GrantBlock(_Message):
@@ -107,6 +115,16 @@ class AdoptSchema(_Message):
     """The table's schema, which the writer's later files follow."""
 
     schema: str
+
+
+class SetPartScope(_Message):
+    """What the rows of the writer's later tasks depend on, besides the job and their input."""
+
+    run_id: str
+    # The accepted ones.
+    observations: list[Observation]
+    # The worker has passed its check.
+    may_store: bool
 
 
 class CloseBundle(_Message):
@@ -199,6 +217,8 @@ class TaskDone(_Message):
     success_ages_s: tuple[float | None, ...] = ()
     # A map_batches stage has kept the order of its rows in the first probes.
     is_order_checked: bool = False
+    # The rows that a splittable stage has passed on.
+    split_row_count: int = 0
 
 
 class ConcurrencyReached(_Message):
@@ -225,6 +245,15 @@ class AttemptDropped(_Message):
     """The writer has discarded an attempt to make room for another. It must start again."""
 
     attempt_id: int
+
+
+class PartStored(_Message):
+    part: PartId
+
+
+class PartsRejected(_Message):
+    attempt_id: int
+    result: RejectedParts
 
 
 class ExecutorFault(_Message):
@@ -278,6 +307,7 @@ SupervisorMessage = (
     | SetConcurrency
     | TrimHeap
     | AdoptSchema
+    | SetPartScope
     | CloseBundle
     | RewriteBundle
     | RunRewrite
@@ -293,6 +323,8 @@ ExecutorMessage = (
     | BatchFailed
     | AttemptsFailed
     | AttemptDropped
+    | PartStored
+    | PartsRejected
     | ExecutorFault
     | ReplaceExecutor
     | EmitLog

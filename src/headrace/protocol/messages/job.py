@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.source import SourceSpec
 from headrace.protocol.release import get_release
 
@@ -43,8 +44,10 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     is_async: bool = False
     # The next stage also accepts a seekable file, so this fetch need not download a large object.
     reads_files: bool = False
-    # The function has `split_row`, which divides a long input into rows that any executor can run.
+    # The stage divides the output of a long input into parts, which the writer stores.
     is_splittable: bool = False
+    # Every call with one row yields the same rows, so a retry can skip those that are stored.
+    is_deterministic: bool = False
     # A column of new, contiguous arrays that the stage never accesses after it has yielded them.
     fresh_column: str | None = None
     # The next stage is the writer, which would have to import a library to read its tensors.
@@ -126,6 +129,7 @@ class InputRecord(Struct, array_like=True, gc=False):
     row: bytes
     # The size of the object at `uri`, or 0 if it is unknown.
     size_bytes: int = 0
+    stored_parts: tuple[PartId, ...] = ()
 
 
 class WorkerSpec(Struct, frozen=True, kw_only=True):

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from headrace.protocol.messages.control import AttemptOptions, AttemptRole, Peer
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.outcome import OutputFiles
+from headrace.protocol.messages.parts import RejectedParts, SplitOptions
 from headrace.protocol.messages.segment import Segment
 
 _Count = Annotated[int, Meta(ge=0)]
@@ -14,7 +15,9 @@ _Count = Annotated[int, Meta(ge=0)]
 # How an attempt ends: nothing is left to do, its owner starts it again, or it failed. A canary
 # that produced no row ends as "empty", since it says nothing about the later stages. A draining
 # worker has "released" an attempt that goes on without it. A replay ends with its files.
-AttemptResult = Literal["done", "empty", "retry", "released"] | Failure | OutputFiles
+AttemptResult = (
+    Literal["done", "empty", "retry", "released"] | Failure | OutputFiles | RejectedParts
+)
 # The result of the attempts of a lost link. Its `worker_id` is set to the worker at the other end.
 LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
 
@@ -76,6 +79,8 @@ class Transfer(_Message):
     # The roles other than "ordinary".
     roles: dict[int, AttemptRole] = {}
     options: dict[int, AttemptOptions] = {}
+    # For the attempts that are not split yet.
+    split_options: dict[int, SplitOptions] = {}
 
 
 class Pause(Struct, array_like=True):

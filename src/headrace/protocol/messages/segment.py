@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.parts import PartMarker
 
 # The `block` of a segment without rows.
 NO_BLOCK = -1
@@ -34,6 +35,8 @@ class Segment(Struct, array_like=True, gc=False):
     first_row_index: int | None = None
     # One of its rows may crash or stall an executor of its current stage.
     is_suspect: bool = False
+    # Only in a segment without rows.
+    marker: PartMarker | None = None
 
     def get_row_index(self, row_offset: int) -> int | None:
         return None if self.first_row_index is None else self.first_row_index + row_offset

@@ -20,6 +20,7 @@ from headrace.table.delta.table_store import COMMAND_TIMEOUT_S
 from headrace.table.index.stored_urls import find_stored_ids
 from headrace.table.maintenance.rewrite_pools import RewritePool
 from headrace.table.replay.stored_inputs import delete_unused_inputs, stage_input_removal
+from headrace.table.writing.part_names import delete_input_parts
 
 if TYPE_CHECKING:
     from headrace.table.index.search import InputStates
@@ -85,6 +86,7 @@ def commit_deletion(
     `is_final` closes all epochs, so that a vacuum erases the uncommitted files of fenced jobs,
     which can have rows of `input_ids`.
     """
+    delete_input_parts(table.store, input_ids)
     stage_input_removal(table.store, table.chain, input_ids)
     states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
     output_ids = set(compress(input_ids, states.has_output))

@@ -10,6 +10,7 @@ ERROR_TABLE_DIRECTORY = "_errors"
 LOG_DIRECTORY = "_delta_log"
 PROGRESS_DIRECTORY = "_headrace"
 INDEX_DIRECTORY = f"{PROGRESS_DIRECTORY}/index"
+PART_DIRECTORY = f"{PROGRESS_DIRECTORY}/parts"
 STORED_FILE_DIRECTORY = f"{PROGRESS_DIRECTORY}/files"
 # When each unused file was last live, for a vacuum whose retention exceeds that of remove actions.
 LAST_USE_PATH = f"{PROGRESS_DIRECTORY}/last-use.json"

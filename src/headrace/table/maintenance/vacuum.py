@@ -14,6 +14,8 @@ from headrace.errors import ConfigurationError, TableError
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.store import ObjectInfo
 from headrace.table.commit.error_table import ERROR_COLUMN_TYPES
+from headrace.table.commit.job_owner import compute_owner, get_last_writer
+from headrace.table.commit.job_result import has_job_ended
 from headrace.table.commit.records import RECORD_ID_TRANSACTION
 from headrace.table.delta.actions import RemoveFile, build_transaction_action, get_timestamp_ms
 from headrace.table.delta.delta_log import DeltaLog
@@ -33,6 +35,7 @@ from headrace.table.reading.data_files import open_file
 from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.repair.missing_files import MISSING_FILE_REMEDY, check_exists
 from headrace.table.schema.table_schema import ENGINE_COLUMNS
+from headrace.table.writing.part_names import parse_part_paths
 
 # The name that `deltalake` and Spark give a data file.
 _FOREIGN_FILE_PATTERN = re.compile(r"part-[^/]*\.parquet")
@@ -110,6 +113,19 @@ def _list_missing_files(snapshot: TableSnapshot, objects: list[ObjectInfo]) -> l
     return sorted(path for path in paths if not check_exists(snapshot.store, path))
 
 
+def _list_unused_parts(snapshot: TableSnapshot, objects: list[ObjectInfo]) -> list[str]:
+    """Return the stored parts of the jobs that have ended or were fenced. No reader needs one."""
+    parts = parse_part_paths(info.path for info in objects)
+    writer = get_last_writer(snapshot.log)
+    running_ids = {
+        job_id
+        for job_id in {item.job_id for item in parts}
+        if compute_owner(job_id) == writer.owner
+        and not has_job_ended(snapshot.store, job_id, writer)
+    }
+    return [item.path for item in parts if item.job_id not in running_ids]
+
+
 class _VacuumPlan:
     """Selects those of `objects` that `snapshot` has not used for the retention."""
 
@@ -133,6 +149,7 @@ class _VacuumPlan:
                 self._select_files(log, objects, retention_hours)
         if snapshot.log.state.transactions.get(RECORD_ID_TRANSACTION) == snapshot.chain.head_id:
             self.expired_paths += snapshot.chain.list_unused_inputs(info.path for info in objects)
+        self.expired_paths += _list_unused_parts(snapshot, objects)
 
     def try_execute(self) -> bool:
         """Delete `expired_paths`, or return False if the plan must be made again."""

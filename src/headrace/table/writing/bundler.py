@@ -22,6 +22,7 @@ from headrace.table.writing.bundles import CountedFiles, build_bundle
 from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks, split_rows
 from headrace.table.writing.data_file import DataFileWriter
 from headrace.table.writing.events import EventQueue
+from headrace.table.writing.part_files import StoredChunk
 from headrace.table.writing.reassembly import Assembly
 from headrace.table.writing.uploader import Uploader
 from headrace.units import KIB, MIB
@@ -64,7 +65,7 @@ def _try_extend_schema(old: Schema | None, new: Schema) -> Schema | None:
 
 
 def build_row_group(
-    parsed: ParsedChunk,
+    parsed: ParsedChunk | StoredChunk,
     schema: Schema,
     input_ids: list[str],
     row_counts: list[int],
@@ -191,12 +192,12 @@ class Bundler:
         can_span_files = self._file is None
         spans_files = False
         row_index = 0
-        for chunk in assembly.read_chunks():
+        for chunk in assembly.read_all_chunks():
             if can_span_files and self._is_file_full():
                 spans_files = True
                 self._close_file()
                 self._uploader.wait_for_capacity()
-            parsed = ParsedChunk(chunk)
+            parsed = ParsedChunk(chunk) if isinstance(chunk, Chunk) else chunk
             self._write_row_group(parsed, [attempt], [chunk.row_count], row_index)
             row_index += chunk.row_count
             del chunk, parsed  # Free this row group before the next one is read.
@@ -283,7 +284,7 @@ class Bundler:
 
     def _write_row_group(
         self,
-        parsed: ParsedChunk,
+        parsed: ParsedChunk | StoredChunk,
         attempts: list[Attempt],
         row_counts: list[int],
         row_index: int = 0,

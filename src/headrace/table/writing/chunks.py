@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain, groupby, repeat
 from sys import getsizeof
-from typing import Any
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -23,6 +23,13 @@ MAX_VALUE_BYTES = GIB
 _OBJECT_BYTES = 40
 _CONTAINER_BYTES = 200
 _FIXED_SIZE_CLASSES = frozenset({int, float, bool, type(None)})
+
+
+class _HasSize(Protocol):
+    size_bytes: int
+
+
+_Sized = TypeVar("_Sized", bound=_HasSize)
 
 
 @dataclass(slots=True)
@@ -122,16 +129,21 @@ def join_chunks(chunks: Iterable[Chunk]) -> Chunk:
 
 def coalesce_chunks(chunks: Iterable[Chunk], limit_bytes: int) -> Iterator[Chunk]:
     """Join consecutive `chunks` while the result stays within `limit_bytes`."""
-    group: list[Chunk] = []
+    return map(join_chunks, group_chunks(chunks, limit_bytes))
+
+
+def group_chunks(chunks: Iterable[_Sized], limit_bytes: int) -> Iterator[list[_Sized]]:
+    """Yield runs of consecutive `chunks` that are one chunk or within `limit_bytes`."""
+    group: list[_Sized] = []
     size_bytes = 0
     for chunk in chunks:
         if group and size_bytes + chunk.size_bytes > limit_bytes:
-            yield join_chunks(group)
+            yield group
             group, size_bytes = [], 0
         group.append(chunk)
         size_bytes += chunk.size_bytes
     if group:
-        yield join_chunks(group)
+        yield group
 
 
 class ParsedChunk:

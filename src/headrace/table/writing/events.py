@@ -10,6 +10,8 @@ from headrace.protocol.messages.executor import (
     AttemptDropped,
     BundleReplaced,
     BundleWritten,
+    PartsRejected,
+    PartStored,
     RewriteDone,
     ScanDone,
 )
@@ -24,7 +26,14 @@ class AttemptRejected:
 
 
 WriterEvent = (
-    BundleWritten | BundleReplaced | AttemptRejected | AttemptDropped | RewriteDone | ScanDone
+    BundleWritten
+    | BundleReplaced
+    | AttemptRejected
+    | AttemptDropped
+    | RewriteDone
+    | ScanDone
+    | PartStored
+    | PartsRejected
 )
 
 
@@ -41,12 +50,15 @@ class EventQueue:
 
     def put_event(self, event: WriterEvent) -> None:
         self._events.append(event)
+        self.wake_consumer()
+
+    def wake_consumer(self) -> None:
         os.eventfd_write(self._event_fd, 1)
 
     def put_failure(self, error: Exception) -> None:
         """Report an error of a background thread, which no input has caused."""
         self.failure = error
-        os.eventfd_write(self._event_fd, 1)
+        self.wake_consumer()
 
     def raise_failure(self) -> None:
         if self.failure is not None:

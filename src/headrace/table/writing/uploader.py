@@ -13,7 +13,7 @@ _MAX_BACKLOG_TASK_COUNT = 32
 
 
 class _Task(NamedTuple):
-    work: DataFileWriter | Callable[[], WriterEvent]
+    work: DataFileWriter | Callable[[], WriterEvent | None]
     size_bytes: int
 
 
@@ -38,7 +38,7 @@ class Uploader:
         self._thread = threading.Thread(target=self._run_tasks, name="uploader", daemon=True)
         self._thread.start()
 
-    def submit_task(self, work: DataFileWriter | Callable[[], WriterEvent]) -> None:
+    def submit_task(self, work: DataFileWriter | Callable[[], WriterEvent | None]) -> None:
         """Queue the upload of a closed file, or a function whose result is to be reported."""
         size_bytes = work.size_bytes if isinstance(work, DataFileWriter) else 0
         with self._condition:

@@ -16,6 +16,7 @@ from headrace.batch.sequence import SegmentPath
 from headrace.pandas_blocker import PandasBlocker
 from headrace.protocol.messages.executor import BundleReplaced, RewriteDone
 from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.messages.parts import PartMarker
 from headrace.protocol.messages.rewrite import RewriteTask
 from headrace.storage.threads import SmallStackPool
 from headrace.storage.uri import is_object_store
@@ -35,6 +36,7 @@ from headrace.table.writing.data_file import (
 )
 from headrace.table.writing.declaration import conform_records, decode_declared_fields
 from headrace.table.writing.events import EventQueue, WriterEvent
+from headrace.table.writing.part_cache import PartCache
 from headrace.table.writing.reassembly import Assembly, Reassembler
 from headrace.table.writing.uploader import Uploader
 
@@ -45,9 +47,9 @@ _LOCAL_FILE_COUNT = 4
 class BundleWriter:
     """Turns the segments of interleaved attempts into bundles. It is driven from one thread.
 
-    Every whole attempt is reported in exactly one BundleWritten or AttemptRejected. An unfinished
-    one may be reported in an AttemptDropped. Any method can raise StoreAccessError, after which
-    only `close` is valid.
+    Every whole attempt is reported in exactly one BundleWritten or AttemptRejected. One that is
+    unfinished or has stored parts may instead be reported in an AttemptDropped or PartsRejected.
+    Any method can raise StoreAccessError, after which only `close` is valid.
 
     Args:
         epoch: The table's epoch, which the names of data files contain.
@@ -113,6 +115,15 @@ class BundleWriter:
             row_group_bytes=self._row_group_bytes,
             file_limit_bytes=file_limit_bytes,
         )
+        self.parts = PartCache(
+            store,
+            job_id or "",
+            self._marker,
+            self._events,
+            self._reassembler,
+            self._uploader,
+            scratch_directory,
+        )
 
     def add_segment(
         self,
@@ -123,6 +134,7 @@ class BundleWriter:
         records: list[Record],
         *,
         is_replay: bool = False,
+        marker: PartMarker | None = None,
     ) -> None:
         """Take ownership of a segment's `records`. Blocks while too many files await the store.
 
@@ -137,11 +149,15 @@ class BundleWriter:
         except ColumnTypeError as error:
             self._reassembler.reject_attempt(attempt_id, error)
             return
+        if marker is not None:
+            self.parts.add_marker(attempt, path, marker)
         own_bundler = self._bundler
         with own_bundler.open_replay_bundle() if is_replay else nullcontext(own_bundler) as bundler:
             if not path and len(chunks) == 1:
                 bundler.add_small_attempts([attempt], chunks[0])
-            elif assembly := self._reassembler.add_segment(attempt_id, path, chunks):
+                return
+            assembly = self._reassembler.add_segment(attempt_id, path, chunks)
+            if assembly and not self.parts.defer_attempt(attempt, assembly):
                 self._write_assembly(bundler, attempt, assembly)
 
     def add_single_rows(self, attempts: list[Attempt], columns: Columns) -> None:
@@ -206,13 +222,18 @@ class BundleWriter:
         return self._events.fileno()
 
     def collect(self) -> list[WriterEvent]:
-        """Return the events since the last call, without blocking."""
+        """Continue the work on stored parts, and return the events since the last call."""
         events = self._events.take_events()
+        for attempt, assembly in self.parts.advance():
+            self._write_assembly(self._bundler, attempt, assembly)
+            self._bundler.close_bundle()  # A `close_bundle` that was meant for it may have passed.
         self._events.raise_failure()
         return events
 
     def close(self) -> None:
         """Stop the background threads and delete all local files that were not uploaded."""
+        self._store.stop.set()
+        self.parts.close()
         self._uploader.close()
         self._rewrite_pool.shutdown(cancel_futures=True)
         self._bundler.abort_file()
@@ -240,7 +261,7 @@ class BundleWriter:
 
     def _write_assembly(self, bundler: Bundler, attempt: Attempt, assembly: Assembly) -> None:
         try:
-            if assembly.size_bytes <= self._row_group_bytes:
+            if assembly.size_bytes <= self._row_group_bytes and not assembly.stored_chunks:
                 bundler.add_small_attempts([attempt], join_chunks(assembly.read_chunks()))
             else:
                 bundler.add_large_attempt(attempt, assembly)

@@ -98,6 +98,8 @@ class Sender:
                 transfer.roles[attempt.attempt_id] = attempt.role
             if attempt.options:
                 transfer.options[attempt.attempt_id] = attempt.options
+            if attempt.split_options and not segment.path:
+                transfer.split_options[attempt.attempt_id] = attempt.split_options
         transfer_id = context.generate_id()
         self._flow.outgoing_transfers[transfer_id] = segments
         link.last_transfer_s = context.now_s
@@ -250,6 +252,7 @@ class Receiver:
                 attempt.hosts = transfer.hosts.get(segment.attempt_id)
                 attempt.role = transfer.roles.get(segment.attempt_id, "ordinary")
                 attempt.options = transfer.options.get(segment.attempt_id)
+                attempt.split_options = transfer.split_options.get(segment.attempt_id)
                 self._flow.add_attempt(attempt)
             self._links.attach_attempt(link, attempt)
             link.last_transfer_s = self._context.now_s

@@ -255,11 +255,10 @@ class _WorkerServer:
                 await self._start_run(message, resources)
         elif isinstance(message, control.StopRun | control.LeaveRun):
             await self._leave_run(message, host, resources.spec)
-        elif isinstance(message, control.UpdateObservations):
-            if host is not None:
-                host.observer.handle_update(message)
         elif host is not None:
             host.post_event(message)
+            if isinstance(message, control.UpdateObservations):
+                host.observer.handle_update(message)
 
     async def _leave_run(
         self, message: control.StopRun | control.LeaveRun, host: RunHost | None, spec: WorkerSpec

@@ -28,6 +28,7 @@ from headrace.protocol.messages.segment import Segment
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.stored_parts import PartRelay
 from headrace.worker.execution.pools.write_pool import WritePool
 
 # A bundle closes at this share of the job's elapsed time: a crash loses little of a short job,
@@ -77,7 +78,9 @@ class BundleTracker:
         self._held: dict[str, Bundle] = {}
         self._held_bytes = 0
         flow.settle_listeners.append(self._discard_attempts)
+        self.parts = PartRelay(context, flow)
         if pool is not None:
+            pool.prepare_writer = self.parts.update_writer
             pool.dispatch_listener, pool.volatile_ids = self._record_segments, self.volatile_ids
 
     @property
@@ -207,6 +210,7 @@ class BundleTracker:
         self._flow.settle_attempts(lost_ids, "retry")
 
     def repeat_reports(self) -> None:
+        self.parts.repeat_reports()
         for bundle in (*self._held.values(), *(bundle for bundle, _ in self._reported.values())):
             self._context.send_to_coordinator(ReportBundle(self._context.run_id, bundle))
 

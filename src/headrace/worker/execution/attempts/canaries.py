@@ -16,6 +16,7 @@ from headrace.protocol.messages.control import (
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import InputRecord
 from headrace.protocol.messages.outcome import OutputFiles
+from headrace.protocol.messages.parts import RejectedParts
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.large_rows import is_row_too_large
@@ -108,7 +109,7 @@ class CanaryQueue:
             self._unrequested_ids.remove(attempt_id)
         elif isinstance(result, Failure):
             self._finish_canary(canary, "lost" if result.kind == "killed" else result)
-        elif result == "retry" or result == "released":
+        elif isinstance(result, RejectedParts) or result == "retry" or result == "released":
             self._queue_canary(canary)
         else:
             self._finish_canary(canary, result)

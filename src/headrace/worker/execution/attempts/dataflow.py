@@ -10,9 +10,16 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
-from headrace.protocol.messages.control import REPLAY_ROLES, AttemptOptions, AttemptRole, Peer
+from headrace.protocol.messages.control import (
+    CANARY_ROLES,
+    REPLAY_ROLES,
+    AttemptOptions,
+    AttemptRole,
+    Peer,
+)
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import InputRecord
+from headrace.protocol.messages.parts import SplitOptions
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import NO_BLOCK, Segment, find_reordered_indexes
 from headrace.units import MIB
@@ -55,6 +62,8 @@ class Attempt(Struct, eq=False, gc=False):
     is_started: bool = False
     # For a replay with `max_row_count`, on the writer.
     prefix: OutputPrefix | None = None
+    # Set on the workers that have had the input's row, unless they are the default.
+    split_options: SplitOptions | None = None
 
     @property
     def is_truncated(self) -> bool:
@@ -162,6 +171,8 @@ class Dataflow:
         self.suspect_indexes: dict[int, int] = {}
         # By the stage index of each pool that holds suspects back.
         self.suspect_queues: dict[int, SuspectQueue] = {}
+        # The inputs that this worker owns, and whose parts have failed a check.
+        self.unsplit_positions: set[int] = set()
         # The attempts whose role is not "ordinary".
         self.expedited_ids: set[int] = set()
         # Each `AttemptOptions.renewal_id` that has named this worker, and whether one is new.
@@ -188,6 +199,10 @@ class Dataflow:
         self.attempts[attempt.attempt_id] = attempt
         own_peer = self._context.peer
         self.unwritten_count += attempt.writer == own_peer
+        if record := attempt.record:
+            parts = () if attempt.role in CANARY_ROLES else record.stored_parts
+            if (is_unsplit := attempt.position in self.unsplit_positions) or parts:
+                attempt.split_options = SplitOptions(parts, is_unsplit)
         limits = self._input_limits.get(attempt.position)
         hosts = attempt.options.hosts if attempt.options else {}
         remote_indexes = {index for index, host in hosts.items() if host != own_peer}
@@ -320,10 +335,13 @@ class Dataflow:
             elif attempt.role != "ordinary" and not segment.path:
                 self.queues[stage_index].prepend([segment])
             elif attempt.role in REPLAY_ROLES:  # A worker or a commit waits for its first rows.
-                self.queues[stage_index].insert_after(segment, self._is_expedited)
+                self.queues[stage_index].insert_after([segment], self._is_expedited)
             else:
                 movable.append(segment)
-        self.queues[stage_index].extend(movable)
+        if movable and movable[0].path and self._context.stages[stage_index].is_splittable:
+            self.queues[stage_index].insert_after(movable, self._precedes_new_parts)
+        else:
+            self.queues[stage_index].extend(movable)
         for host, converging in segments_by_host.items():
             if host == own_peer:
                 self.queues[target_index].extend(converging)
@@ -475,6 +493,10 @@ class Dataflow:
         if options := attempt.options:
             indexes += [options.suspect_stage_index, options.timeout_stage_index]
         return any(index in suspects.stage_indexes for index in indexes)
+
+    def _precedes_new_parts(self, segment: Segment) -> bool:
+        """The parts of started inputs run in order, and before the next ordinary input."""
+        return bool(segment.path) or self._is_expedited(segment)
 
     def _is_expedited(self, segment: Segment) -> bool:
         return segment.attempt_id in self.expedited_ids

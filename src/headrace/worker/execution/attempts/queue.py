@@ -138,10 +138,13 @@ class SegmentQueue:
         self._segments.extendleft(reversed(segments))
         self._count(segments, 1)
 
-    def insert_after(self, segment: Segment, precedes: Callable[[Segment], bool]) -> None:
-        """Insert `segment` after the leading segments for which `precedes` is true."""
-        self._segments.insert(sum(1 for _ in takewhile(precedes, self._segments)), segment)
-        self._count([segment], 1)
+    def insert_after(self, segments: list[Segment], precedes: Callable[[Segment], bool]) -> None:
+        """Insert `segments` after the leading segments for which `precedes` is true."""
+        leading_count = sum(1 for _ in takewhile(precedes, self._segments))
+        self._segments.rotate(-leading_count)
+        self._segments.extendleft(reversed(segments))
+        self._segments.rotate(leading_count)
+        self._count(segments, 1)
 
     def set_consumers(
         self, batch_rows: int, consumer_count: int, prefetched_count: int = 0

@@ -9,6 +9,7 @@ from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.attempts.dataflow import MIN_ARENA_LIMIT_BYTES
 from headrace.worker.execution.pools.executor_state import ExecutorState
+from headrace.worker.execution.pools.part_sizing import add_split_options, record_split_rows
 from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.planning.batches import round_batch_size
 from headrace.worker.planning.profile import StageBounds
@@ -35,6 +36,12 @@ class RowPool(Pool):
         return any(stage.kind == "flat_map" for stage in self.stages)
 
     @cached_property
+    def _split_index(self) -> int | None:
+        """The index of its splittable stage, whose queue gets the parts of its inputs."""
+        indexes = (i for i, s in enumerate(self.stages, self.stage_index) if s.is_splittable)
+        return next(indexes, None)
+
+    @cached_property
     def _has_filter_or_flat_map(self) -> bool:
         return self._is_source or any(stage.kind == "filter" for stage in self.stages)
 
@@ -42,6 +49,14 @@ class RowPool(Pool):
     def _has_distinct_executors(self) -> bool:
         """Whether an idle executor may get a task although another one gets none."""
         return self.is_reordered
+
+    @property
+    def _awaits_queued_parts(self) -> bool:
+        """Whether the next input would only add parts to those that wait for a later pool."""
+        if self._split_index is None or self._split_index == self.stage_index:
+            return False
+        is_expedited = next(iter(self.queue)).attempt_id in self.flow.expedited_ids
+        return bool(self.flow.queues[self._split_index]) and not is_expedited
 
     @property
     def batch_rows(self) -> int:
@@ -89,6 +104,7 @@ class RowPool(Pool):
 
     def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
         call_rows = super().record_task(executor, task, done)
+        record_split_rows(self.context, done)
         next_rows = _SLOW_START_FACTOR * min(call_rows, self._slow_start_rows)
         self._slow_start_rows = min(self._max_rows, max(self._slow_start_rows, next_rows))
         return call_rows
@@ -101,6 +117,8 @@ class RowPool(Pool):
         task.thread_count = self._compute_thread_count(executor) if self.is_model else 0
         if self._has_filter_or_flat_map:
             task.max_heap_bytes = self._compute_max_heap()
+        if self._split_index is not None:
+            add_split_options(self.context, self.flow, self._split_index, task)
         self._send_task(executor, task, task.batch_rows)
 
     def _compute_max_heap(self) -> int:
@@ -152,6 +170,8 @@ class RowPool(Pool):
             return False
         starts_inputs = self._is_source and not self.is_reordered
         if starts_inputs and self.flow.find_paused_attempts(self.stage_index):
+            return False
+        if self._awaits_queued_parts:
             return False
         # An input that is begun holds memory and cannot move, so a surplus executor waits longer.
         is_surplus = self._is_source and busy_count >= self.plan.running_count

@@ -16,6 +16,8 @@ from headrace.protocol.messages.executor import (
     EmitLog,
     ExecutorFault,
     ExecutorMessage,
+    PartsRejected,
+    PartStored,
     Ready,
     ReplaceExecutor,
     RequestBlock,
@@ -190,6 +192,10 @@ class Supervision:
                     self._handle_failure(pool, executor, attempt_id, failure)
             case AttemptDropped():
                 self._failed_ids.append(message.attempt_id)
+            case PartStored():
+                self._bundles.parts.record_part(message.part)
+            case PartsRejected():
+                self._flow.settle_attempts([message.attempt_id], message.result)
             case BatchFailed():
                 assert isinstance(pool, BatchPool)
                 pool.record_failed_batch(message)

@@ -1,0 +1,315 @@
+"""Splitting a long input into parts, and skipping the parts that are stored.
+
+The output of an input is a sequence of units: the rows of a `split=` function, the units of a
+decoder's `RowSplit`, or else the output rows of a built-in decoder. Parts of the first two kinds
+are queued as rows for any executor. The third kind is decoded in one pass, also by a retry.
+Markers among the output segments tell the writer which segments have which units.
+"""
+
+import hashlib
+import logging
+import math
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain, islice, pairwise
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from headrace.batch.columns import Row, count_rows, iterate_rows
+from headrace.batch.layout import encode_record
+from headrace.batch.splits import RowSplit
+from headrace.executor.instances import StageInstance
+from headrace.executor.process.context import ExecutorContext
+from headrace.executor.runners.output import Destination, SegmentWriter
+from headrace.executor.stages import Rows, validate_row, validate_rows
+from headrace.executor.state_checks.isolation import isolate_row
+from headrace.protocol.messages.executor import RunTask
+from headrace.protocol.messages.parts import PART_S, PartId, PartMarker, SplitOptions
+from headrace.protocol.messages.segment import Segment
+from headrace.units import format_size
+
+logger = logging.getLogger(__name__)
+
+# A decoder's part with less CPU time would not repay the opening of its file.
+_MIN_PART_COST_S = 0.5
+# `RunTask.part_rows` until a task has been measured.
+_DEFAULT_PART_ROWS = 256
+# Bounds the segments that one input adds to the supervisor's queues.
+_MAX_PART_COUNT = 1024
+# The rows of one call of `split=` are held in the heap and in the arena.
+_SPLIT_BUDGET_DIVISOR = 32
+_ROW_OVERHEAD_BYTES = 256
+# A marker in one pass costs no decoding, so there are this many in the time of a part.
+_MARKERS_PER_PART = 4
+
+
+class UnitRange(NamedTuple):
+    start: int
+    stop: int
+    is_stored: bool = False
+
+
+def select_stored_ranges(parts: Iterable[PartId], digest: str) -> list[UnitRange]:
+    """Return disjoint ranges of `parts`, in order. Those of concurrent attempts may overlap."""
+    ranges: list[UnitRange] = []
+    for part in sorted(parts, key=lambda part: (part.start, -part.stop)):
+        if part.digest == digest and not (ranges and part.start < ranges[-1].stop):
+            ranges.append(UnitRange(part.start, part.stop, is_stored=True))
+    return ranges
+
+
+def plan_ranges(weights: NDArray[Any], stored_ranges: Sequence[UnitRange]) -> list[UnitRange]:
+    """Cover all units with `stored_ranges`, and with new ranges whose weight is about 1."""
+    weights = weights / max(1.0, weights.sum() / _MAX_PART_COUNT)
+    ranges, start = [], 0
+    for stored in (*stored_ranges, UnitRange(len(weights), len(weights))):
+        if start < stored.start:
+            gap = weights[start : stored.start]
+            ends = gap.cumsum()
+            part_weight = max(ends[-1] / max(1, round(ends[-1])), 1e-9)
+            part_indexes = (ends - gap / 2) // part_weight
+            starts = start + np.flatnonzero(np.diff(part_indexes, prepend=-1))
+            ranges += [UnitRange(*pair) for pair in pairwise([*starts.tolist(), stored.start])]
+        ranges += [stored] if stored.is_stored else []
+        start = stored.stop
+    return ranges
+
+
+def compute_weights(split: RowSplit, part_rows: int) -> NDArray[Any]:
+    """Return each unit's share of a part, which the decoder's or a later stage's time limits."""
+    costs_s, row_counts = np.asarray(split.costs_s, float), np.asarray(split.row_counts, float)
+    row_weights = row_counts / (part_rows or _DEFAULT_PART_ROWS)
+    if not part_rows:
+        row_weights = np.minimum(row_weights, costs_s / _MIN_PART_COST_S)
+    weights: NDArray[Any] = np.maximum(costs_s / PART_S, row_weights)
+    return weights
+
+
+class _RowDigest:
+    """The digest of a sequence of rows. A file counts with its object's version."""
+
+    def __init__(self, kind: str) -> None:
+        self._hash = hashlib.sha256(kind.encode())
+        self.size_bytes = 0
+
+    def add_row(self, row: Row) -> None:
+        encoded = encode_record(row)
+        self._hash.update(encoded.head)
+        for buffer in encoded.buffers.values():
+            self._hash.update(np.ascontiguousarray(buffer).reshape(-1).view(np.uint8).data)
+        self.size_bytes += encoded.size_bytes + _ROW_OVERHEAD_BYTES
+
+    def format_digest(self) -> str:
+        return self._hash.hexdigest()[:32]
+
+
+def _try_digest_row(kind: str, row: Row) -> _RowDigest | None:
+    digest = _RowDigest(kind)
+    try:
+        digest.add_row(row)
+    except MemoryError:
+        raise
+    except Exception:  # A value that cannot be pickled can still reach a fused stage.
+        return None
+    return digest
+
+
+class InputSplitter:
+    """Runs the splittable stage at `offset` of an executor's chain.
+
+    Args:
+        run_stage: The stage's generator function in the chain.
+        begin_requeue: Called before the parts of a row are queued.
+        check_task: Raises an exception if the attempt has ended elsewhere.
+    """
+
+    def __init__(
+        self,
+        context: ExecutorContext,
+        output: SegmentWriter,
+        offset: int,
+        instance: StageInstance,
+        run_stage: Callable[[Rows], Rows],
+        begin_requeue: Callable[[], None],
+        check_task: Callable[[], None],
+    ) -> None:
+        self._context = context
+        self._output = output
+        self._offset = offset
+        self._stage = context.config.stages[offset]
+        self._instance = instance
+        self._run_stage = run_stage
+        self._begin_requeue = begin_requeue
+        self._check_task = check_task
+        self._has_warned = False
+        self._task = RunTask(0, [], 0)
+        self._options = SplitOptions()
+        self._is_whole_input = self._stores_parts = False
+        self._row_count = 0
+
+    def take_row_count(self) -> int:
+        """Return how many rows the stage has passed on since the last call."""
+        row_count, self._row_count = self._row_count, 0
+        return row_count
+
+    def begin_segment(self, segment: Segment, task: RunTask, *, is_dry_run: bool) -> None:
+        self._task, self._is_whole_input = task, not segment.path
+        self._options = (task.split_options or {}).get(segment.attempt_id, SplitOptions())
+        is_discarded = is_dry_run or segment.attempt_id in task.canary_ids
+        self._stores_parts = self._is_whole_input and not is_discarded
+
+    def transform_rows(self, rows: Rows) -> Rows:
+        for row in rows:
+            self._begin_step()
+            records = self._split_row(row)
+            del row
+            yield from map(self._count_record, records)
+
+    def _count_record(self, record: Row) -> Row:
+        self._row_count += count_rows(record)
+        return record
+
+    def _split_row(self, row: Row) -> Rows:
+        """Return the output that this executor computes for `row`, and queue the rest."""
+        if self._instance.split is not None:
+            is_splittable = self._is_whole_input and not self._options.is_unsplit
+            return self._run_rows(self._call_split_function(row) if is_splittable else [row])
+        plan_split = getattr(self._instance.function, "plan_split", None)
+        if plan_split and not self._options.is_unsplit:
+            is_needed = self._is_whole_input or self._task.min_part_count > 1
+            if is_needed and (split := plan_split(row)):
+                return self._run_rows(self._divide_units(row, split))
+        if self._stage.is_deterministic and self._stores_parts:
+            return self._resume_pass(row)
+        return self._run_rows([row])
+
+    def _run_rows(self, rows: list[Row]) -> Rows:
+        return self._run_stage(rows.pop() for _ in range(len(rows)))
+
+    def _begin_step(self) -> None:
+        self._context.status.begin_step(self._offset)
+        self._instance.activate_classes()
+
+    def _call_split_function(self, row: Row) -> list[Row]:
+        """Return at most one row to run here."""
+        split_rows = self._iterate_split_rows(row)
+        first_rows = list(islice(split_rows, 2))
+        if len(first_rows) < 2:
+            return first_rows
+        rows, digest = [], _RowDigest("split")
+        limit_bytes = self._context.config.budget_bytes // _SPLIT_BUDGET_DIVISOR
+        for split_row in chain(first_rows, split_rows):
+            rows.append(split_row)
+            digest.add_row(split_row)
+            if digest.size_bytes > limit_bytes:
+                self._warn_of_large_rows(limit_bytes)
+                return [row]
+        text = digest.format_digest()
+        ranges = plan_ranges(np.ones(len(rows)), self._select_stored_ranges(text))
+        self._queue_parts(ranges, lambda start, stop: rows[start:stop], text)
+        return []
+
+    def _iterate_split_rows(self, row: Row) -> Iterator[Row]:
+        assert self._instance.split is not None
+        for split_row in validate_rows(self._instance.split(dict(row)), self._stage, "split"):
+            yield isolate_row(dict(validate_row(split_row, self._stage, "split")))
+            self._begin_step()
+
+    def _warn_of_large_rows(self, limit_bytes: int) -> None:
+        if not self._has_warned:
+            self._has_warned = True
+            logger.warning(
+                "stage %r runs an input unsplit, because the rows from split= exceed %s together. "
+                "Yield rows that refer to the data, as with fetch(mode='file').",
+                self._stage.name,
+                format_size(limit_bytes),
+            )
+
+    def _divide_units(self, row: Row, split: RowSplit) -> list[Row]:
+        """Return at most one row to run here."""
+        if not (unit_count := len(split.costs_s)):
+            return [row]
+
+        def build_rows(start: int, stop: int) -> list[Row]:
+            return [split.build_part(start, stop)]
+
+        weights = compute_weights(split, self._task.part_rows)
+        is_long = self._is_whole_input and (weights.sum() > 1.5 or self._options.stored_parts)
+        part_count = min(self._task.min_part_count, int(sum(split.costs_s) / _MIN_PART_COST_S))
+        if (is_long or part_count > 1) and (digest := _try_digest_row("units", row)):
+            if is_long:
+                digest.add_row({"row_counts": np.asarray(split.row_counts, np.int64)})
+                text = digest.format_digest()
+                ranges = plan_ranges(weights, self._select_stored_ranges(text))
+            else:  # Idle executors share one part, which is stored as a whole, if at all.
+                text, ranges = "", plan_ranges(weights * part_count / weights.sum(), [])
+            if ranges != [UnitRange(0, unit_count)]:
+                self._queue_parts(ranges, build_rows, text)
+                return []
+        return build_rows(0, unit_count) if self._is_whole_input else [row]
+
+    def _select_stored_ranges(self, digest: str) -> list[UnitRange]:
+        return select_stored_ranges(self._options.stored_parts * self._stores_parts, digest)
+
+    def _queue_parts(
+        self, ranges: list[UnitRange], build_rows: Callable[[int, int], list[Row]], digest: str
+    ) -> None:
+        self._begin_requeue()
+        destination = Destination(requeue_offset=self._offset)
+        for start, stop, is_stored in ranges:
+            self._check_task()
+            first_index = None if is_stored else self._output.next_index
+            for row in () if is_stored else build_rows(start, stop):
+                self._output.append_record(row, destination=destination)
+            self._output.close_segment()
+            if digest and self._stores_parts:
+                self._output.append_marker(PartMarker(digest, start, stop, first_index))
+
+    def _resume_pass(self, row: Row) -> Rows:
+        """Yield the stage's rows that are in no stored part, with markers between them.
+
+        The chain asks for a row only after it has appended the output of all earlier ones.
+        """
+        output, records = self._output, self._run_rows([dict(row)])
+        marker_rows = math.ceil((self._task.part_rows or _DEFAULT_PART_ROWS) / _MARKERS_PER_PART)
+        # None until a marker needs it, and empty if the row has none.
+        digest: str | None = None
+        stored_ranges: list[UnitRange] = []
+        if self._options.stored_parts:
+            digest = _format_pass_digest(row)
+            stored_ranges = self._select_stored_ranges(digest)[::-1]
+            records = chain.from_iterable(map(iterate_rows, records))
+        start = index = first_child_index = 0
+        deadline_s = time.monotonic() + PART_S / _MARKERS_PER_PART
+
+        def mark_rows() -> None:
+            nonlocal digest, start, first_child_index, deadline_s
+            digest = _format_pass_digest(row) if digest is None else digest
+            if digest and start < index:
+                output.append_marker(PartMarker(digest, start, index, first_child_index))
+            start, first_child_index = index, output.next_index
+            deadline_s = time.monotonic() + PART_S / _MARKERS_PER_PART
+
+        for record in records:
+            if stored_ranges and index == stored_ranges[-1].start:
+                mark_rows()
+                start = stored_ranges.pop().stop
+                output.append_marker(PartMarker(digest or "", index, start, None))
+                first_child_index = output.next_index
+            is_stored, index, held = index < start, index + count_rows(record), [record]
+            del record
+            if is_stored:
+                self._check_task()
+                continue
+            yield held.pop()
+            if index >= start + marker_rows or time.monotonic() > deadline_s:
+                mark_rows()
+        if start:
+            mark_rows()
+
+
+def _format_pass_digest(row: Row) -> str:
+    digest = _try_digest_row("rows", row)
+    return digest.format_digest() if digest else ""

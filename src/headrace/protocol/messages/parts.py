@@ -1,0 +1,42 @@
+"""Stored parts: durable results of a long input's ranges. See journal/stored-parts.md."""
+
+from msgspec import Struct
+
+# The work that one part should take, in wall time.
+PART_S = 20.0
+
+
+class PartId(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """The output of the units from `start` to `stop` of one input in one run."""
+
+    position: int
+    # A digest of the input's id, by which a deletion finds the part.
+    input_key: str
+    # A digest of the values that define all units of the input.
+    digest: str
+    start: int
+    stop: int
+
+
+class PartMarker(Struct, frozen=True, array_like=True, gc=False):
+    """What a child of an attempt's root without rows tells the writer."""
+
+    digest: str
+    start: int
+    stop: int
+    # The root's children from this index up to the marker have the output of those units. With
+    # None, the output is a stored part, and belongs at the marker's path.
+    first_child_index: int | None
+
+
+class SplitOptions(Struct, frozen=True, array_like=True):
+    """What an attempt knows from the earlier attempts at its input."""
+
+    stored_parts: tuple[PartId, ...] = ()
+    is_unsplit: bool = False
+
+
+class RejectedParts(Struct, frozen=True, tag=True, array_like=True):
+    """The result of an attempt that must start again without `parts`, or else unsplit."""
+
+    parts: tuple[PartId, ...] = ()

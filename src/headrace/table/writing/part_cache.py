@@ -1,0 +1,319 @@
+"""The writer's side of stored parts: it uploads whole parts, and downloads those of a retry.
+
+A part that is not stored or cannot be read is computed again, so no failure here fails a job.
+"""
+
+import io
+import logging
+import math
+import os
+import shutil
+import threading
+import time
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import Future, wait
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+from headrace.batch.sequence import SegmentPath
+from headrace.errors import StorageError
+from headrace.protocol.messages.executor import PartsRejected, PartStored, SetPartScope
+from headrace.protocol.messages.parts import PartId, PartMarker, RejectedParts
+from headrace.storage.failures import retry_while_unavailable
+from headrace.storage.threads import SmallStackPool
+from headrace.table.commit.job_marker import MarkerCheck
+from headrace.table.delta.table_store import TableStore
+from headrace.table.schema.column_types import ColumnTypeError
+from headrace.table.writing.bundler import Attempt
+from headrace.table.writing.events import EventQueue
+from headrace.table.writing.part_files import (
+    DamagedPartError,
+    PartFile,
+    read_part_file,
+    seal_part_file,
+    write_part_file,
+)
+from headrace.table.writing.part_names import build_part_path, compute_input_key
+from headrace.table.writing.reassembly import Assembly, Reassembler
+from headrace.table.writing.uploader import Uploader
+from headrace.units import MIB
+
+logger = logging.getLogger(__name__)
+
+# An attempt stores its whole parts at most this often, with adjacent ones in one object. An attempt
+# that is whole sooner stores none.
+STORE_INTERVAL_S = 4.0
+# The idle time that the writer may save up for encoding parts.
+_MAX_SPARE_S = 1.0
+_THREAD_COUNT = 4
+_MAX_UPLOAD_COUNT = 4 * _THREAD_COUNT
+# How soon parts are examined again that had to wait for a thread or for the writer's time.
+_POLL_INTERVAL_S = 0.25
+
+
+@dataclass(slots=True)
+class _Download:
+    segment_path: SegmentPath
+    part: PartId
+    file_path: Path
+    result: Future[PartFile]
+
+
+@dataclass(slots=True)
+class _SplitAttempt:
+    attempt: Attempt
+    next_store_s: float
+    # The markers of the parts that are not stored, by their index among the root's children.
+    markers: dict[int, PartMarker] = field(default_factory=dict)
+    # How many markers and whole children the latest search for whole parts has seen.
+    examined_counts: tuple[int, int] = (0, 0)
+    is_long: bool = False
+    downloads: list[_Download] = field(default_factory=list)
+    uploads: list[Future[None]] = field(default_factory=list)
+    # It has all its segments, and waits for `downloads`.
+    is_whole: bool = False
+
+
+class PartCache:
+    """It is driven from the writer's thread. Parts take only time in which that would be idle."""
+
+    def __init__(
+        self,
+        store: TableStore,
+        job_id: str,
+        marker: MarkerCheck,
+        events: EventQueue,
+        reassembler: Reassembler,
+        uploader: Uploader,
+        scratch_directory: Path,
+    ) -> None:
+        self.scope = SetPartScope("", [], may_store=False)
+        self._store = store
+        self._job_id = job_id
+        self._marker = marker
+        self._events = events
+        self._reassembler = reassembler
+        self._uploader = uploader
+        self._scratch_directory = scratch_directory
+        self._attempts: dict[int, _SplitAttempt] = {}
+        self._pool = SmallStackPool(_THREAD_COUNT, "parts")
+        self._uploads: set[Future[None]] = set()
+        self._spare_s = _MAX_SPARE_S
+        self._has_warned = False
+        # The size of each local file of a part. The threads change it too.
+        self._file_sizes: dict[Path, int] = {}
+        self._lock = threading.Lock()
+
+    def add_idle_time(self, idle_s: float) -> None:
+        self._spare_s = min(_MAX_SPARE_S, self._spare_s + idle_s)
+
+    def add_marker(self, attempt: Attempt, path: SegmentPath, marker: PartMarker) -> None:
+        if (state := self._attempts.get(attempt.attempt_id)) is None:
+            state = _SplitAttempt(attempt, time.monotonic() + STORE_INTERVAL_S)
+            self._attempts[attempt.attempt_id] = state
+        if marker.first_child_index is not None:
+            state.markers[path[0] // 2] = marker
+            return
+        part, file_path = _identify_part(attempt, [marker]), self._create_file_path()
+        result = self._pool.submit(self._download_part, self._build_path(part), file_path)
+        result.add_done_callback(lambda _: self._events.wake_consumer())
+        state.downloads.append(_Download(path, part, file_path, result))
+        state.is_long = True
+
+    def get_timeout_s(self) -> float | None:
+        """Return how soon `advance` must be called if nothing else happens."""
+        times_s = [s.next_store_s for s in self._attempts.values() if self._has_changed(s)]
+        return max(_POLL_INTERVAL_S, min(times_s) - time.monotonic()) if times_s else None
+
+    def defer_attempt(self, attempt: Attempt, assembly: Assembly) -> bool:
+        """Store the last parts of a whole attempt. Return True if `advance` will yield it."""
+        if (state := self._attempts.get(attempt.attempt_id)) is None:
+            return False
+        if state.is_long or time.monotonic() >= state.next_store_s:
+            self._store_parts(state, assembly)
+        if uploads := [upload for upload in state.uploads if not upload.done()]:
+            # The commit removes only the parts that were reported before the bundle.
+            self._uploader.submit_task(partial(_wait_for_uploads, uploads))
+        if state.downloads:
+            state.is_whole = True
+            self._reassembler.retain_assembly(attempt.attempt_id, assembly)
+        else:
+            del self._attempts[attempt.attempt_id]
+        return bool(state.downloads)
+
+    def advance(self) -> Iterator[tuple[Attempt, Assembly]]:
+        """Store the parts that are due, and yield the deferred attempts that have all rows."""
+        for attempt_id, state in list(self._attempts.items()):
+            is_loaded = all(download.result.done() for download in reversed(state.downloads))
+            if (assembly := self._reassembler.get_assembly(attempt_id)) is None:
+                self.discard_attempt(attempt_id)
+            elif is_loaded and (parts := self._list_unusable_parts(state)):
+                self.discard_attempt(attempt_id)
+                self._reassembler.drop_attempt(attempt_id)
+                self._events.put_event(PartsRejected(attempt_id, RejectedParts(tuple(parts))))
+            elif is_loaded and state.is_whole:
+                self._reassembler.take_assembly(attempt_id)
+                for item in state.downloads:
+                    assembly.add_stored_chunks(item.segment_path, item.result.result().chunks)
+                yield state.attempt, assembly
+                self.discard_attempt(attempt_id)
+            elif time.monotonic() >= state.next_store_s and self._has_changed(state):
+                self._store_parts(state, assembly)
+
+    def discard_attempt(self, attempt_id: int) -> None:
+        if (state := self._attempts.pop(attempt_id, None)) is None:
+            return
+        for download in state.downloads:
+            download.result.cancel()
+            download.result.add_done_callback(partial(self._delete_file, download.file_path))
+
+    def close(self) -> None:
+        """Call it after the store's `stop` is set."""
+        for attempt_id in list(self._attempts):
+            self.discard_attempt(attempt_id)
+        self._pool.shutdown(cancel_futures=True)
+
+    def _has_changed(self, state: _SplitAttempt) -> bool:
+        if not (assembly := self._reassembler.get_assembly(state.attempt.attempt_id)):
+            return False
+        return bool(state.markers) and state.examined_counts != _count_progress(state, assembly)
+
+    def _list_unusable_parts(self, state: _SplitAttempt) -> list[PartId]:
+        """Return the parts that are unreadable, or rest on files that the job has not accepted.
+
+        A new coordinator accepts files only as stages read them, so that waits for `is_whole`.
+        """
+        parts = [download.part for download in state.downloads if download.result.exception()]
+        if parts or not state.is_whole:
+            return parts
+        accepted = {item.key: item for item in self.scope.observations}
+        return [
+            download.part
+            for download in state.downloads
+            if not all(
+                item.key in accepted and accepted[item.key].agrees_with(item)
+                for item in download.result.result().observations
+            )
+        ]
+
+    def _store_parts(self, state: _SplitAttempt, assembly: Assembly) -> None:
+        for indexes in _group_whole_parts(state.markers, assembly):
+            self._uploads = {upload for upload in self._uploads if not upload.done()}
+            is_busy = self._spare_s <= 0 or len(self._uploads) >= _MAX_UPLOAD_COUNT
+            if is_busy or not self.scope.may_store:
+                return
+            start_s = time.monotonic()
+            markers = [state.markers.pop(index) for index in indexes]
+            self._store_part(state, assembly, markers, indexes[-1])
+            self._spare_s -= time.monotonic() - start_s
+            state.is_long, state.next_store_s = True, start_s + STORE_INTERVAL_S
+        state.examined_counts = _count_progress(state, assembly)
+
+    def _store_part(
+        self, state: _SplitAttempt, assembly: Assembly, markers: list[PartMarker], stop_index: int
+    ) -> None:
+        part, file_path = _identify_part(state.attempt, markers), self._create_file_path()
+        path = self._build_path(part)
+        chunks = assembly.read_chunks(range(markers[0].first_child_index or 0, stop_index))
+        try:
+            footer_bytes = write_part_file(file_path, path, chunks, self.scope.observations)
+            self._reserve_space(file_path, file_path.stat().st_size)
+        except (ColumnTypeError, OSError) as error:
+            self._delete_file(file_path)
+            if isinstance(error, OSError):  # The bundler reports the other with the whole attempt.
+                self._warn_once(error)
+            return
+        upload = self._pool.submit(self._upload_part, part, path, file_path, footer_bytes)
+        upload.add_done_callback(partial(self._delete_file, file_path))
+        self._uploads.add(upload)
+        state.uploads = [*(other for other in state.uploads if not other.done()), upload]
+
+    def _upload_part(self, part: PartId, path: str, file_path: Path, footer_bytes: int) -> None:
+        retry = partial(retry_while_unavailable, stop=self._store.stop)
+        try:
+            seal_part_file(file_path, footer_bytes)
+            self._marker.verify_table()
+            target = retry(lambda: self._store.backend.open_writer(path, self._scratch_directory))
+            try:
+                _move_file(file_path, target.local_path, self._scratch_directory)
+                retry(target.commit)
+            finally:
+                target.abort()
+        except (StorageError, OSError) as error:
+            self._warn_once(error)
+        else:
+            self._events.put_event(PartStored(part))
+
+    def _download_part(self, path: str, file_path: Path) -> PartFile:
+        try:
+            with closing(self._store.open_reader(path)) as source:
+                self._reserve_space(file_path, source.seek(0, io.SEEK_END))
+                source.seek(0)
+                file_path.touch(0o600)
+                with file_path.open("wb") as file:
+                    shutil.copyfileobj(source, file, MIB)
+            return read_part_file(file_path, path)
+        except (StorageError, OSError, DamagedPartError) as error:
+            logger.warning("the stored part %s is computed again: %s", path, error)
+            raise
+
+    def _reserve_space(self, file_path: Path, size_bytes: int) -> None:
+        with self._lock:
+            if sum(self._file_sizes.values()) + size_bytes > self._reassembler.free_scratch_bytes:
+                raise OSError("the worker's scratch limit leaves no room for it")
+            self._file_sizes[file_path] = size_bytes
+
+    def _delete_file(self, file_path: Path, _: object = None) -> None:
+        with self._lock, suppress(OSError):
+            self._file_sizes.pop(file_path, None)
+            file_path.unlink()
+
+    def _create_file_path(self) -> Path:
+        return self._scratch_directory / f"part-{uuid.uuid4().hex}"
+
+    def _build_path(self, part: PartId) -> str:
+        return build_part_path(self._job_id, self.scope.run_id, part)
+
+    def _warn_once(self, error: Exception) -> None:
+        if not (self._has_warned or self._store.stop.is_set()):
+            self._has_warned = True
+            logger.warning("a finished part is not stored, so a retry would repeat it: %s", error)
+
+
+def _identify_part(attempt: Attempt, markers: list[PartMarker]) -> PartId:
+    input_key = compute_input_key(attempt.input_id)
+    first, last = markers[0], markers[-1]
+    return PartId(attempt.position, input_key, first.digest, first.start, last.stop)
+
+
+def _count_progress(state: _SplitAttempt, assembly: Assembly) -> tuple[int, int]:
+    return len(state.markers), len(assembly.whole_children)
+
+
+def _group_whole_parts(markers: dict[int, PartMarker], assembly: Assembly) -> list[list[int]]:
+    """Return the keys of the markers whose children are whole, in runs of adjacent units."""
+    groups: list[list[int]] = []
+    stop = -math.inf
+    for index, marker in sorted(markers.items()):
+        first_index = marker.first_child_index or 0
+        if assembly.whole_children.range_cardinality(first_index, index) == index - first_index:
+            if marker.start != stop:
+                groups.append([])
+            groups[-1].append(index)
+            stop = marker.stop
+    return groups
+
+
+def _wait_for_uploads(uploads: list[Future[None]]) -> None:
+    wait(uploads)
+
+
+def _move_file(source: Path, target: Path, scratch_directory: Path) -> None:
+    """A file in a directory store is a copy, so that it has the store's permissions."""
+    if target.is_relative_to(scratch_directory):
+        os.replace(source, target)
+    else:
+        shutil.copyfile(source, target)

@@ -1,0 +1,72 @@
+"""Relays stored parts between the local writer, the attempts and the coordinator."""
+
+from headrace.protocol.messages.control import CANARY_ROLES, ReportParts
+from headrace.protocol.messages.executor import SetPartScope
+from headrace.protocol.messages.observation import Observation, ObservationKey
+from headrace.protocol.messages.parts import PartId, RejectedParts
+from headrace.protocol.messages.peer import AttemptResult
+from headrace.worker.commands import SendToExecutor
+from headrace.worker.context import RunContext
+from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+
+
+class PartRelay:
+    def __init__(self, context: RunContext, flow: Dataflow) -> None:
+        self._context = context
+        self._flow = flow
+        self._is_used = any(stage.is_splittable for stage in context.stages)
+        self._observations: dict[ObservationKey, Observation] = {}
+        self._version = 0
+        # The writer's id, and what it knows of the observations and the admission.
+        self._sent_scope: tuple[int, int, bool] | None = None
+        # What the local writer has stored, by position, for as long as an attempt has that.
+        self._local_parts: dict[int, list[PartId]] = {}
+        flow.settle_listeners.append(self._handle_settled)
+
+    def accept_observations(self, observations: list[Observation]) -> None:
+        if self._is_used and observations:
+            self._observations.update({item.key: item for item in observations})
+            self._version += 1
+
+    def update_writer(self, executor_id: int) -> None:
+        """Call it before each task of the writer, whose rows depend on nothing later."""
+        context = self._context
+        scope = executor_id, self._version, context.admission.is_admitted
+        if self._is_used and scope != self._sent_scope:
+            self._sent_scope = scope
+            message = SetPartScope(context.run_id, list(self._observations.values()), scope[-1])
+            context.emit(SendToExecutor(executor_id, message))
+
+    def record_part(self, part: PartId) -> None:
+        """Report a durable part, and keep it for a retry on this worker."""
+        self._report_parts(part.position, [part])
+        attempts = [a for a in self._flow.attempts.values() if a.position == part.position]
+        if attempts:
+            self._local_parts.setdefault(part.position, []).append(part)
+        for attempt in attempts:
+            if attempt.record and attempt.role not in CANARY_ROLES:
+                attempt.record.stored_parts += (part,)
+
+    def repeat_reports(self) -> None:
+        """A new coordinator may have listed the store before these parts were written."""
+        for position, parts in self._local_parts.items():
+            self._report_parts(position, parts)
+
+    def _report_parts(self, position: int, parts: list[PartId]) -> None:
+        self._context.send_to_coordinator(ReportParts(self._context.run_id, position, list(parts)))
+
+    def _handle_settled(self, attempts: list[Attempt], result: AttemptResult) -> None:
+        for attempt in attempts if self._local_parts else ():
+            self._local_parts.pop(attempt.position, None)
+        if not isinstance(result, RejectedParts):
+            return
+        for attempt in attempts:
+            if (record := attempt.record) is None:
+                continue
+            if not result.parts:
+                self._flow.unsplit_positions.add(attempt.position)
+            rejected_parts = result.parts or record.stored_parts
+            record.stored_parts = tuple(p for p in record.stored_parts if p not in rejected_parts)
+            if rejected_parts:
+                report = ReportParts(self._context.run_id, attempt.position, [], [*rejected_parts])
+                self._context.send_to_coordinator(report)

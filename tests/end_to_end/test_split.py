@@ -1,0 +1,124 @@
+"""`flat_map(split=)` and the parts of a decoder give the rows of the unsplit input."""
+
+import numpy as np
+import pytest
+
+import headrace as hr
+from headrace.errors import MediaError
+from tests.support.split_stages import RangeDecoder, count_up, split_range
+
+pytestmark = pytest.mark.slow
+
+STOPS = {"empty": 0, "one part": 7, "several parts": 95, "more rows than parts": 12_000}
+ITEMS = [{"input_id": key, "start": 0, "stop": stop} for key, stop in STOPS.items()]
+
+
+def list_column(rows, name="index"):
+    return {key: [row[name] for row in input_rows] for key, input_rows in rows.items()}
+
+
+def list_expected(transform=list):
+    return {key: transform(range(stop)) for key, stop in STOPS.items() if stop}
+
+
+def test_function_gets_the_rows_of_split(run_pipeline):
+    def label_rows(row, offset):
+        return ({"index": row["start"] + offset} for _ in count_up(row))
+
+    source = hr.from_items(ITEMS).map(lambda row: row)
+    rows, errors = run_pipeline(source.flat_map(label_rows, split=split_range, fn_args=[1]))
+
+    assert not errors
+    assert list_column(rows) == list_expected(lambda items: [i // 10 * 10 + 1 for i in items])
+
+
+def test_later_stages_may_filter_and_expand(run_pipeline):
+    rows, _ = run_pipeline(
+        hr.from_items(ITEMS)
+        .flat_map(count_up, split=split_range)
+        .filter(lambda row: not 10 <= row["index"] < 35)
+        .map_batches(lambda batch: batch)
+        .flat_map(lambda row: [row] * (row["index"] % 3))
+    )
+
+    assert list_column(rows) == list_expected(
+        lambda items: [i for i in items if not 10 <= i < 35 for _ in range(i % 3)]
+    )
+
+
+def test_input_of_an_ordered_stage_is_not_split(run_pipeline):
+    def refuse_row(row):
+        raise AssertionError("split was called")
+
+    def number_rows(rows):
+        return ({"index": row["index"], "rank": rank} for rank, row in enumerate(rows))
+
+    source = hr.from_items(ITEMS).flat_map(count_up, split=refuse_row)
+    rows, errors = run_pipeline(source.flat_map_groups(number_rows))
+
+    assert not errors
+    assert list_column(rows) == list_column(rows, "rank") == list_expected()
+
+
+def test_split_may_reuse_its_row_and_its_buffer(run_pipeline):
+    def reuse_row(row):
+        row["bounds"] = np.zeros(2, int)
+        for part in split_range(row):
+            row["bounds"][:] = part["start"], part["stop"]
+            yield row
+
+    def count_bounds(row):
+        return count_up(dict(zip(("start", "stop"), row["bounds"], strict=True)))
+
+    rows, _ = run_pipeline(hr.from_items(ITEMS).flat_map(count_bounds, split=reuse_row))
+
+    assert list_column(rows) == list_expected()
+
+
+def test_input_whose_split_rows_exceed_the_budget_runs_unsplit(run_pipeline):
+    def yield_forever(row):
+        while True:
+            yield {**row, "data": bytes(1 << 20)}
+
+    rows, errors = run_pipeline(hr.from_items(ITEMS).flat_map(count_up, split=yield_forever))
+
+    assert not errors
+    assert list_column(rows) == list_expected()
+
+
+def test_exception_in_split_fails_only_its_input(run_pipeline):
+    def split_and_raise(row):
+        yield from split_range(row)
+        if row["input_id"] == "several parts":
+            raise MediaError("the index is damaged")
+
+    rows, errors = run_pipeline(hr.from_items(ITEMS).flat_map(count_up, split=split_and_raise))
+
+    assert {key: entry["stage"] for key, entry in errors.items()} == {"several parts": "count_up"}
+    assert rows.keys() == {"one part", "more rows than parts"}
+
+
+def test_split_that_yields_no_dict_stops_the_job(run_pipeline):
+    with pytest.raises(hr.JobFailedError, match="split= of stage 'count_up' yielded int"):
+        run_pipeline(hr.from_items(ITEMS).flat_map(count_up, split=lambda row: [row, 5]))
+
+
+def test_input_whose_part_fails_its_check_starts_again_unsplit(cluster, run_pipeline, tmp_path):
+    items = [
+        {"input_id": key, "start": 0, "stop": stop, "mismatch_index": index}
+        for key, stop, index in [("valid", 60, -1), ("last part", 60, 59), ("only part", 1, 0)]
+    ]
+    rows, errors = run_pipeline(hr.from_items(items).flat_map(RangeDecoder()))
+
+    assert not errors
+    assert list_column(rows) == {item["input_id"]: list(range(item["stop"])) for item in items}
+    assert {key: set(flags) for key, flags in list_column(rows, "is_part").items()} == {
+        "valid": {True},
+        "last part": {False},
+        "only part": {False},
+    }
+    # The replay of the next job meets the same mismatches.
+    items.append({**items[0], "input_id": "new"})
+    rows, errors = run_pipeline(hr.from_items(items).flat_map(RangeDecoder()))
+    assert len(rows) == 4 and not errors
+    assert not list(tmp_path.glob("table/_headrace/parts/*"))

@@ -1,0 +1,49 @@
+"""The choice of an input's parts."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from headrace.batch.splits import RowSplit
+from headrace.executor.runners.splitting import compute_weights, plan_ranges, select_stored_ranges
+from headrace.protocol.messages.parts import PartId
+
+RANGES = st.lists(st.tuples(st.sampled_from("ab"), st.integers(0, 49), st.integers(1, 20)))
+
+
+@given(st.lists(st.floats(0, 30), min_size=50, max_size=50), RANGES)
+def test_ranges_cover_each_unit_once_with_stored_parts_of_the_same_digest(weights, stored):
+    parts = [PartId(0, "", digest, start, min(50, start + size)) for digest, start, size in stored]
+
+    ranges = plan_ranges(np.array(weights), select_stored_ranges(parts, "a"))
+
+    assert (ranges[0].start, ranges[-1].stop) == (0, 50)
+    assert all(first.stop == second.start for first, second in pairwise(ranges))
+    assert all(item.start < item.stop for item in ranges)
+    used_parts = {PartId(0, "", "a", item.start, item.stop) for item in ranges if item.is_stored}
+    assert used_parts <= set(parts)
+    assert bool(used_parts) == any(part.digest == "a" for part in parts)
+
+
+@pytest.mark.parametrize(
+    ("cost_s", "row_count", "part_rows", "expected_units"),
+    [
+        pytest.param(1.0, 4, 1000, 20, id="the decoder is the limit"),
+        pytest.param(0.01, 50, 500, 10, id="the model is the limit"),
+        pytest.param(0.01, 50, 0, 50, id="unmeasured, with cheap rows"),
+        pytest.param(0.001, 1, 1000, 200, id="a short input"),
+    ],
+)
+def test_part_has_about_20_s_of_work(cost_s, row_count, part_rows, expected_units):
+    split = RowSplit([cost_s] * 200, [row_count] * 200, lambda start, stop: {})
+
+    ranges = plan_ranges(compute_weights(split, part_rows), [])
+
+    assert {item.stop - item.start for item in ranges} == {expected_units}
+
+
+def test_number_of_parts_is_bounded():
+    assert len(plan_ranges(np.ones(100_000), [])) == 1024

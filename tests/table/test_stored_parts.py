@@ -1,0 +1,221 @@
+"""The writer stores whole parts, and a retry's table does not show which rows were stored."""
+
+import datetime
+import decimal
+import select
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from headrace.batch.columns import Columns
+from headrace.protocol.messages.executor import (
+    BundleWritten,
+    PartsRejected,
+    PartStored,
+    SetPartScope,
+)
+from headrace.protocol.messages.observation import Observation
+from headrace.protocol.messages.parts import PartMarker
+from headrace.table.delta.table_store import TableStore
+from headrace.table.writing import part_cache
+from headrace.table.writing.events import AttemptRejected
+from headrace.table.writing.part_names import list_parts
+from headrace.units import MIB
+from tests.support.writer_driver import WriterFactory
+
+DIGEST = "d" * 32
+LIBRARY = Observation(0, "library", "torch", "torch", "2.0")
+
+
+class PartDriver:
+    """Part `i` is unit `i`. Its rows are child `2 * i` of the root, and its marker is the next."""
+
+    def __init__(self, factory, observations=(LIBRARY,), may_store=True, **options):
+        self.driver = factory.open_driver(job_id="job-1", **options)
+        self.writer = self.driver.writer
+        self.writer.parts.scope = SetPartScope("run", list(observations), may_store)
+        self.events = []
+
+    def add_rows(self, index, records, subpath=()):
+        self.writer.add_segment(1, 0, "input", (4 * index, *subpath), records)
+
+    def add_marker(self, index, *, is_stored=False, stop=None):
+        marker = PartMarker(DIGEST, index, stop or index + 1, None if is_stored else 2 * index)
+        self.writer.add_segment(1, 0, "input", (4 * index + 2,), [], marker=marker)
+
+    def add_part(self, index, records):
+        self.add_rows(index, records)
+        self.add_marker(index)
+
+    def add_stored_part(self, index, stop=None):
+        for empty_index in range(index, stop or index + 1):
+            self.add_rows(empty_index, [])
+            if empty_index > index:
+                self.writer.add_segment(1, 0, "input", (4 * empty_index + 2,), [])
+        self.add_marker(index, is_stored=True, stop=stop)
+
+    def finish_attempt(self, part_count):
+        """Return the event that ends the attempt."""
+        self.writer.add_segment(1, 0, "input", (4 * part_count + 1,), [])
+        self.writer.close_bundle()
+        return self.wait_for_event(BundleWritten | PartsRejected | AttemptRejected)
+
+    def wait_for_event(self, event_class):
+        while True:
+            self.events += self.writer.collect()
+            if event := next((e for e in self.events if isinstance(e, event_class)), None):
+                self.events.remove(event)
+                return event
+            assert select.select([self.writer], [], [], 60)[0], "no event arrived"
+
+    def read_output(self, part_count):
+        bundle = self.finish_attempt(part_count).bundle
+        return bundle.schema, self.driver.read_rows([bundle])
+
+
+@pytest.fixture
+def factory(tmp_path, monkeypatch):
+    monkeypatch.setattr(part_cache, "STORE_INTERVAL_S", 0.0)
+    monkeypatch.setattr(part_cache, "_MAX_SPARE_S", 1e9)
+    with WriterFactory(tmp_path) as factory:
+        yield factory
+    assert not list(tmp_path.glob("scratch/*"))
+
+
+def store_parts(factory, records_by_index, **options):
+    first = PartDriver(factory, **options)
+    for index, records in records_by_index.items():
+        first.add_part(index, records)
+        first.wait_for_event(PartStored)
+    first.writer.discard_attempts([1])
+
+
+def list_ranges(factory):
+    return sorted((i.part.start, i.part.stop) for i in list_parts(TableStore(factory.table_uri)))
+
+
+def build_rows(*values):
+    return [{"value": value} for value in values]
+
+
+PART_TRIPLES = {
+    "integers widen": [build_rows(np.int8(1)), build_rows(2**40), build_rows(np.uint64(2**63))],
+    "integers become floats": [build_rows(1, 2**53), build_rows(np.float32(0.1)), build_rows(0.3)],
+    "decimals": [build_rows(-(2**63)), build_rows(decimal.Decimal("0.25")), build_rows(None)],
+    "nulls": [build_rows(None), build_rows([None], []), build_rows([[1.5]], None)],
+    "structs grow": [
+        build_rows({"a": None}),
+        build_rows({"b": [{"c": 1}]}, None),
+        build_rows({"a": b"x", "b": [{"d": "text", "c": 0.5}]}),
+    ],
+    "columns differ": [[{"a": datetime.date(2020, 1, 2)}], [{}], [{"b": datetime.datetime.max}]],
+    "no rows": [[], [], []],
+    "some rows": [[], build_rows(True), []],
+    "arrays": [
+        [Columns({"value": np.arange(12, dtype=np.float16).reshape(2, 2, 3)})],
+        build_rows(np.ones((1, 1), np.uint8)),
+        [Columns({"value": np.random.default_rng(0).random((3, 2, 40_000), np.float32)})],
+    ],
+}
+
+
+@pytest.mark.parametrize("stored_indexes", [[0], [1], [0, 2], [0, 1, 2]], ids=str)
+@pytest.mark.parametrize("name", PART_TRIPLES)
+def test_resumed_attempt_has_the_schema_and_rows_of_a_whole_one(factory, name, stored_indexes):
+    parts = PART_TRIPLES[name]
+    whole = PartDriver(factory, may_store=False)
+    for index, records in enumerate(parts):
+        whole.add_part(index, records)
+    expected = whole.read_output(3)
+    assert list_ranges(factory) == []
+    store_parts(factory, {index: parts[index] for index in stored_indexes})
+
+    retry = PartDriver(factory)
+    for index in reversed(range(3)):
+        if index in stored_indexes:
+            retry.add_stored_part(index)
+        else:
+            retry.add_part(index, parts[index])
+
+    assert retry.read_output(3) == expected
+
+
+def test_only_whole_parts_are_stored_and_adjacent_ones_share_an_object(factory):
+    driver = PartDriver(factory, buffer_limit_bytes=MIB)  # Most rows are spilled.
+    values = [bytes([index]) * 300_000 for index in range(5)]
+    for index in (4, 1, 0, 3):
+        driver.add_part(index, build_rows(values[index]))
+    driver.add_rows(2, build_rows(values[2]), subpath=(3,))
+    driver.add_marker(2)
+    for _ in range(2):
+        driver.wait_for_event(PartStored)
+    assert list_ranges(factory) == [(0, 2), (3, 5)]
+    driver.writer.discard_attempts([1])
+
+    retry = PartDriver(factory)
+    retry.add_stored_part(0, stop=2)
+    retry.add_part(2, build_rows(values[2]))
+    retry.add_stored_part(3, stop=5)
+    _, rows = retry.read_output(5)
+
+    assert [(row["row_index"], row["value"]) for row in rows] == list(enumerate(values))
+
+
+def test_attempt_that_is_whole_within_the_interval_stores_nothing(factory, monkeypatch):
+    monkeypatch.setattr(part_cache, "STORE_INTERVAL_S", 1000.0)
+    driver = PartDriver(factory)
+    for index in range(2):
+        driver.add_part(index, build_rows(index))
+
+    assert len(driver.read_output(2)[1]) == 2
+    assert list_ranges(factory) == []
+
+
+@pytest.mark.parametrize("damage", ["missing", "empty", "truncated", "flipped", "other part"])
+def test_unreadable_part_is_rejected_alone(factory, damage):
+    store_parts(factory, {0: build_rows(0), 1: build_rows(1)})
+    store = TableStore(factory.table_uri)
+    first, second = list_parts(store)
+    data = store.read(first.path)
+    if damage == "missing":
+        store.delete([first.path])
+    else:
+        flipped = data[:200] + bytes([data[200] ^ 1]) + data[201:]
+        replacements = {"empty": b"", "truncated": data[:-1], "flipped": flipped}
+        store.put(first.path, replacements.get(damage, store.read(second.path)))
+
+    retry = PartDriver(factory)
+    for index in range(2):
+        retry.add_stored_part(index)
+
+    assert retry.finish_attempt(2).result.parts == (first.part,)
+
+
+@pytest.mark.parametrize("observations", [[], [replace(LIBRARY, value="2.1")]])
+def test_part_from_a_library_that_is_not_accepted_is_rejected(factory, observations):
+    store_parts(factory, {0: build_rows(0)})
+
+    retry = PartDriver(factory, observations)
+    retry.add_stored_part(0)
+
+    assert isinstance(retry.finish_attempt(1), PartsRejected)
+
+
+def test_stored_and_computed_rows_of_conflicting_types_reject_the_input(factory):
+    store_parts(factory, {0: build_rows("text")})
+
+    retry = PartDriver(factory)
+    retry.add_stored_part(0)
+    retry.add_part(1, build_rows(1))
+
+    assert "no type holds both" in str(retry.finish_attempt(2).error)
+
+
+def test_store_that_refuses_parts_fails_no_input(factory, tmp_path):
+    driver = PartDriver(factory)
+    (tmp_path / "table" / "_headrace" / "parts").write_text("a file in place of the directory")
+    for index in range(2):
+        driver.add_part(index, build_rows(index))
+
+    assert [row["value"] for row in driver.read_output(2)[1]] == [0, 1]
