@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.coordinator.attribution.held_inputs import MAX_FAILURE_COUNT
+from headrace.coordinator.attribution.evidence import MAX_FAILURE_COUNT
 from headrace.protocol.messages.control import ExpediteInputs
 from tests.support.coordinator_harness import STAGES, start_cluster
 

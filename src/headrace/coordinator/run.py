@@ -13,10 +13,8 @@ from headrace.coordinator.agreement import Agreement
 from headrace.coordinator.attribution.canaries import CanaryLeases
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
 from headrace.coordinator.attribution.hosts import ExpectedWorkers, StageHosts
-from headrace.coordinator.attribution.oversize import OversizeRetries
 from headrace.coordinator.attribution.policy import FailurePolicy
-from headrace.coordinator.attribution.quarantine import Quarantine
-from headrace.coordinator.attribution.rounds import RoundContext
+from headrace.coordinator.attribution.records import PolicyContext
 from headrace.coordinator.commands import FinishRun, Outbox
 from headrace.coordinator.commit.outcomes import OutcomeArbiter
 from headrace.coordinator.commit.progress import JobProgress
@@ -108,19 +106,13 @@ class Run:
             self._membership, self.scheduler, self._limits, self._pairing, job
         )
         self._canaries = CanaryLeases(self.scheduler, snapshot.outputs)
-        self._hosts = StageHosts(self._membership, self._limits, self.scheduler)
+        self._hosts = StageHosts(
+            self._membership, self._limits, self.scheduler, job.find_spare_budget
+        )
         if job.is_recovered:
             self._hosts.expect_reconnections(time_s)
-        self._quarantine = Quarantine(
-            run_id,
-            self.leases,
-            self._membership,
-            self.scheduler,
-            job.history,
-            self._hosts,
-            self._canaries.outputs,
-        )
-        round_context = RoundContext(
+        policy_context = PolicyContext(
+            run_id=run_id,
             has_spare_worker=job.has_spare_worker,
             hosts=self._hosts,
             leases=self.leases,
@@ -132,7 +124,9 @@ class Run:
             accepts_all_errors=spec.max_error_rate == 1,
             start_s=time_s,
         )
-        self._failures = FailurePolicy(round_context)
+        self._failures = FailurePolicy(policy_context)
+        self._escalation = self._failures.escalation
+        self._tick_s = time_s
         self._commits = CommitQueue(
             job.job_id,
             run_id,
@@ -150,18 +144,14 @@ class Run:
         )
         self._type_conflicts = TypeConflicts(
             spec.stages[-1].name,
-            accepts_all_errors=round_context.accepts_all_errors,
+            accepts_all_errors=policy_context.accepts_all_errors,
             retype_count=job.retype_count,
         )
         self._outcomes = OutcomeArbiter(
             schema=snapshot.schema,
             leases=self.leases,
             scheduler=self.scheduler,
-            quarantine=self._quarantine,
             failure_policy=self._failures,
-            oversize=OversizeRetries(
-                self._membership, self._hosts, self.leases, self.scheduler, job.find_spare_budget
-            ),
             error_guard=self._error_guard,
             commits=self._commits,
             type_conflicts=self._type_conflicts,
@@ -172,7 +162,7 @@ class Run:
         self._absent_workers = ExpectedWorkers()
         for record, absence_s in job.history.list_expected_workers():
             self._absent_workers.add_worker(record, time_s - absence_s)
-            self._outcomes.oversize.departed.add_worker(record, time_s - absence_s)
+            self._hosts.absent.add_worker(record, time_s - absence_s)
         self._is_audited = snapshot.is_audited
         routes = RoutePlanner(self._hosts, self.scheduler)
         self._trials = TrialContext(
@@ -223,7 +213,7 @@ class Run:
 
     @property
     def awaits_larger_worker(self) -> bool:
-        return bool(self._outcomes.oversize.describe_wait())
+        return bool(self._escalation.describe_wait())
 
     @property
     def _may_commit(self) -> bool:
@@ -266,12 +256,11 @@ class Run:
         self.agreement.add_worker(spec)
         self._hosts.record_return(spec.worker_id)
         self._absent_workers.remove_worker(spec.worker_id)
-        self._outcomes.oversize.departed.remove_worker(spec.worker_id)
         if spec.can_run(self._spec.stages[-1]):
             self.rewrites.add_writer(spec, time_s)
             self._growth.scans.add_worker(spec, time_s)
         self._pairing.reset_worker(spec.worker_id)
-        self._quarantine.record_returned_worker(spec.worker_id)
+        self._failures.record_join(spec.worker_id, time_s)
         self.scheduler.add_worker(spec, positions)
         self._limits.add_worker(spec.worker_id)
         self.scheduler.set_share(spec.worker_id, self._limits.has_share(spec.worker_id, 0))
@@ -286,13 +275,13 @@ class Run:
 
     def expect_worker(self, spec: WorkerSpec, departure_s: float) -> None:
         """Note that a worker has left or is excluded, so that oversized inputs wait for it."""
-        self._outcomes.oversize.departed.add_worker(spec, departure_s)
+        self._hosts.absent.add_worker(spec, departure_s)
 
     def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Requeue the inputs of a worker whose connection has closed."""
         self._limits.remove_worker(worker_id, time_s)
         if worker_id in self._membership.workers:
-            self._quarantine.record_lost_worker(worker_id, time_s, is_silent=is_silent)
+            self._failures.record_lost_worker(worker_id, time_s, is_silent=is_silent)
             job = self._job
             job.next_history_save_s = min(job.next_history_save_s, time_s + _LOSS_SAVE_DELAY_S)
         elif not is_silent and not self.leases.get_positions(worker_id):
@@ -322,7 +311,7 @@ class Run:
                 self._handle_bundle(worker_id, message, time_s)
             case control.ReturnInputs():
                 if peer_id := message.lost_worker_id:
-                    self._quarantine.record_lost_link(worker_id, peer_id, message.positions, time_s)
+                    self._failures.record_lost_link(worker_id, peer_id, message.positions, time_s)
                 self.scheduler.return_inputs(worker_id, message.positions, is_lost=bool(peer_id))
             case control.ReportRestarts() | control.ReportDrained():
                 return  # Only the history records them.
@@ -352,7 +341,7 @@ class Run:
                 assert_never(message)
         self._outcomes.reject_proven_inputs(time_s)
         if time_s >= self._recovery_end_s:
-            self._quarantine.lease_suspects(worker_id, time_s)
+            self._escalation.suspects.lease_suspects(worker_id, time_s)
 
     def finish_audit(self, duplicates: BitMap) -> None:
         self._is_audited = True
@@ -400,11 +389,10 @@ class Run:
             for worker_id in self._checks.list_partly_checked_workers():
                 self._restart_if_unchecked(worker_id, time_s)
         self._checks.request_advance()
-        self._quarantine.handle_tick(time_s)
-        self._outcomes.oversize.handle_tick(time_s)
+        self._tick_s = time_s
+        self._failures.handle_tick(time_s)
         self.has_only_oversized_inputs |= self.awaits_larger_worker
         self._outcomes.reject_proven_inputs(time_s)
-        self._failures.handle_tick(time_s)
         self._exclude_faulty_workers(time_s)
         self._pairing.set_transient_errors(self._failures.list_transient_errors())
         if self._progress.statistics.is_sample_due(time_s):
@@ -464,7 +452,7 @@ class Run:
         return None
 
     def is_awaited_worker(self, spec: WorkerSpec) -> bool:
-        return self._outcomes.oversize.is_awaited_worker(spec)
+        return self._escalation.is_awaited_worker(spec)
 
     def has_call_share(self, worker_id: str) -> bool:
         return self._limits.has_any_share(worker_id)
@@ -506,7 +494,7 @@ class Run:
                 status = replace(status, message=_REPLAYING)
             elif not self.leases.is_complete and (wait := self._checks.describe_wait()):
                 status = replace(status, message=wait[0], is_waiting=status.is_waiting or wait[1])
-            elif message := self._outcomes.oversize.describe_wait():
+            elif message := self._escalation.describe_wait():
                 status = replace(status, message=message, is_waiting=True)
             elif self.leases.is_open and not self.leases.outstanding:
                 status = replace(status, message=_SCANNING)
@@ -543,9 +531,7 @@ class Run:
             self._limits.avoid_stalled_worker(spec.worker_id, time_s)
         self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
         self.rewrites.record_heartbeat(spec.worker_id, time_s)
-        for position in heartbeat.stalled_positions:
-            self._failures.copy_stalled_input(spec.worker_id, position)
-        self._failures.record_reports(spec.worker_id, heartbeat.stages, time_s)
+        self._failures.record_heartbeat(spec.worker_id, heartbeat, time_s)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
         if heartbeat.unreachable_worker_ids:
@@ -569,8 +555,7 @@ class Run:
         self._exclude_faulty_workers(time_s)
 
     def _exclude_faulty_workers(self, time_s: float) -> None:
-        faults = self._failures.take_worker_faults() | self._quarantine.kills.take_worker_faults()
-        for faulty_id, fault in faults.items():
+        for faulty_id, fault in self._failures.take_worker_faults().items():
             if spec := self._membership.workers.get(faulty_id):
                 self._exclude_worker(spec, fault, time_s, is_temporary=True)
 
@@ -598,7 +583,8 @@ class Run:
         self._pairing.schema = self._outcomes.schema
 
     def _handle_parts(self, report: control.ReportParts) -> None:
-        self._parts.handle_report(report, self.leases.outstanding)
+        if self._parts.handle_report(report, self.leases.outstanding):
+            self._failures.record_progress(report.position)
 
     def _retire_worker(self, worker_id: str, time_s: float) -> None:
         """Give the worker no new work. It keeps its leases."""
@@ -628,7 +614,7 @@ class Run:
 
     def _expects_larger_writer(self, memory_bytes: int) -> bool:
         write_index = len(self._spec.stages) - 1
-        return self._outcomes.oversize.expects_larger_budget(write_index, memory_bytes)
+        return self._hosts.expects_larger_budget(write_index, memory_bytes, self._tick_s)
 
     def _allow_exits(self) -> None:
         for worker_id in sorted(self._exiting_ids):

@@ -4,7 +4,9 @@ import math
 from collections import defaultdict
 from typing import Literal, NamedTuple
 
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
+from pyroaring import BitMap
+
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, FailedInput, Failure
 
 # closed:    canaries pass, so failures count against their inputs.
 # half_open: only some calls succeed. Inputs run, and an entry needs more failures.
@@ -14,7 +16,8 @@ CircuitState = Literal["closed", "half_open", "open"]
 # While the circuit is open, checks are spaced by this share of the outage so far, within bounds.
 _BACKOFF_SHARE = 0.25
 _MIN_BACKOFF_S, _SHORT_OUTAGE_BACKOFF_S, MAX_BACKOFF_S = 0.1, 1.0, 10.0
-# A worker is faulty after this many failed checks, if the stage worked elsewhere between each two.
+# A worker is faulty after this many failed checks, if the stage worked elsewhere between each two,
+# or after it has killed the executors of this many inputs that other workers have committed.
 _FAULTY_CHECK_COUNT = 4
 
 
@@ -36,6 +39,8 @@ class CircuitBreaker:
         # The same since its latest passed canary, because a broken device may fail only some rows.
         self._unrefuted_checks: dict[str, _FailedChecks] = {}
         self._passed_check_s = -math.inf
+        # By worker id: the time of its latest kill, and the inputs killed since its last success.
+        self._kills: dict[str, tuple[float, BitMap]] = {}
 
     def set_state(self, state: CircuitState, time_s: float) -> None:
         self.state = state
@@ -62,6 +67,18 @@ class CircuitBreaker:
         unrefuted_count += self._passed_check_s >= previous_s
         self._unrefuted_checks[failure.worker_id] = _FailedChecks(unrefuted_count, time_s)
         return max(count, unrefuted_count) >= _FAULTY_CHECK_COUNT
+
+    def record_kill(self, report: FailedInput, outputs: BitMap, time_s: float) -> bool:
+        """Return whether the worker is faulty. A container's memory limit may spare canaries."""
+        worker_id, age_s = report.failure.worker_id, report.failure.success_age_s
+        previous_s, positions = self._kills.pop(worker_id, (time_s, BitMap()))
+        if age_s is not None and time_s - age_s > previous_s:
+            positions.clear()
+        positions.add(report.position)
+        is_faulty = positions.intersection_cardinality(outputs) >= _FAULTY_CHECK_COUNT
+        if not is_faulty:
+            self._kills[worker_id] = time_s, positions
+        return is_faulty
 
     def record_passed_canary(self, worker_id: str, time_s: float) -> None:
         self.record_success(worker_id, time_s)

@@ -1,7 +1,8 @@
 """The workers to which the failure policy can route an attempt, now or once they have returned."""
 
 import math
-from itertools import chain
+from collections.abc import Callable
+from itertools import chain, islice, takewhile
 
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
@@ -14,6 +15,7 @@ from headrace.protocol.messages.status import WorkerRecord
 RETURN_TIMEOUT_S = 240.0
 # A stage that has failed on this many workers in turn is down, so its shares stop moving.
 _MAX_AVOIDED_COUNT = 4
+_LARGER_HOST_COUNT = 8
 
 
 class ExpectedWorkers:
@@ -40,8 +42,19 @@ class ExpectedWorkers:
 
 
 class StageHosts:
-    def __init__(self, membership: Membership, limits: CallLimits, scheduler: Scheduler) -> None:
+    """`find_spare_budget` returns the largest budget for a stage among other jobs' workers."""
+
+    def __init__(
+        self,
+        membership: Membership,
+        limits: CallLimits,
+        scheduler: Scheduler,
+        find_spare_budget: Callable[[StageSpec], int],
+    ) -> None:
         self.membership = membership
+        # The workers that have left the cluster, also those that never served this run.
+        self.absent = ExpectedWorkers()
+        self._find_spare_budget = find_spare_budget
         self._limits = limits
         self._scheduler = scheduler
         self._departed = ExpectedWorkers()
@@ -57,12 +70,32 @@ class StageHosts:
 
     def record_return(self, worker_id: str) -> None:
         self._departed.remove_worker(worker_id)
+        self.absent.remove_worker(worker_id)
 
     def get_expected_budget(self, stage_index: int, time_s: float) -> float:
         """Return the largest budget of the stage's workers that are expected back, or 0."""
         if time_s < self._reconnection_deadline_s:
             return math.inf
         return self._departed.find_budget(self.membership.stages[stage_index], time_s)
+
+    def expects_larger_budget(self, stage_index: int, size_bytes: int, time_s: float) -> bool:
+        """Return whether the stage has, or is expected to get, a budget above `size_bytes`."""
+        workers = self.membership.list_by_budget(stage_index)
+        stage = self.membership.stages[stage_index]
+        return (
+            not workers
+            or workers[0].memory_bytes > size_bytes
+            or self.get_expected_budget(stage_index, time_s) > size_bytes
+            or self._find_spare_budget(stage) > size_bytes
+            or self.absent.find_budget(stage, time_s) > size_bytes
+        )
+
+    def list_larger_hosts(self, stage_index: int, size_bytes: int) -> list[str]:
+        """Return a few larger workers that may run the stage now, the largest first."""
+        workers = self.membership.list_by_budget(stage_index)
+        larger = takewhile(lambda spec: spec.memory_bytes > size_bytes, workers)
+        host_ids = (spec.worker_id for spec in larger if self.can_host(spec.worker_id, stage_index))
+        return list(islice(host_ids, _LARGER_HOST_COUNT))
 
     def prefer_large_workers(self, stage_indexes: set[int]) -> None:
         """Move the shares of `max_concurrency` to the largest workers, in only these stages."""

@@ -7,29 +7,22 @@ worker runs in a healthy executor. See journal/failure-policy.md.
 
 import math
 from collections import Counter, deque
-from collections.abc import Callable
-from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
-from headrace.coordinator.attribution.canaries import CanaryLeases, CanarySearch, ResultHandler
-from headrace.coordinator.attribution.held_inputs import FailureHistory, HeldInputs
-from headrace.coordinator.attribution.hosts import StageHosts
-from headrace.coordinator.attribution.timeouts import RetryTimeouts
-from headrace.coordinator.history import EventHistory
-from headrace.coordinator.scheduling.leases import LeaseTable
-from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.messages.control import AttemptOptions, AttemptRole, CanaryResult
+from headrace.coordinator.attribution.canaries import CanarySearch, ResultHandler
+from headrace.coordinator.attribution.escalation import Escalation
+from headrace.coordinator.attribution.evidence import StageEvidence
+from headrace.coordinator.attribution.records import CountedFailure, FailureRecord, PolicyContext
+from headrace.protocol.messages.control import AttemptOptions, CanaryResult
 from headrace.protocol.messages.failure import (
     MIN_OUTAGE_TIMEOUT_S,
     OUTAGE_TIMEOUT_S,
-    FailedInput,
     Failure,
 )
-from headrace.protocol.messages.job import StageSpec
 
 _CANARY_COUNT = 3
 _RECENT_SUCCESS_S = 5.0
@@ -38,12 +31,6 @@ _RECENT_SUCCESS_S = 5.0
 URGENT_FAILURE_COUNT = 32
 # Fewer failures wait for up to this share of the run's duration, so that they share a check.
 _INTERVAL_SHARE, _MAX_INTERVAL_S = 0.05, 30.0
-# One worker starts this many inputs of a round at once. The others are leased like new inputs.
-_MAX_EXPEDITED_COUNT = 256
-# Up to this many inputs of a round that have timed out are spread over healthy executors.
-_MAX_HANGING_COUNT = 8
-# An input becomes a probe after this many failures in a row in executors that may be broken.
-_MAX_UNHEALTHY_COUNT = 3
 # Without canaries, a stage gets this many probes, and this many inputs from all of the manifest.
 _PROBE_COUNT, _SAMPLE_COUNT = 3, 100
 # A share of `max_concurrency` moves on after the circuit has been open for this long.
@@ -54,32 +41,10 @@ _MAX_EXCHANGED_COUNT, _EXCHANGE_DELAY_S = 2, 60.0
 _MAX_ATTEMPT_COUNT = 1000
 
 
-@dataclass(kw_only=True)
-class RoundContext:
-    """What the rounds of all stages share."""
-
-    leases: LeaseTable
-    scheduler: Scheduler
-    canaries: CanaryLeases
-    hosts: StageHosts
-    history: EventHistory
-    stages: list[StageSpec]
-    earlier_errors: BitMap
-    # `max_error_rate=1` asks for entries even if a stage has never succeeded.
-    accepts_all_errors: bool
-    start_s: float
-    # Whether a worker of another job could run a stage.
-    has_spare_worker: Callable[[StageSpec], bool]
-    # The failed inputs without an outcome.
-    held: BitMap = field(default_factory=BitMap)
-    # Why each worker that is due to be excluded for a while is, by worker id.
-    worker_faults: dict[str, str] = field(default_factory=dict)
-
-
 class StageRounds:
-    def __init__(self, context: RoundContext, index: int) -> None:
+    def __init__(self, context: PolicyContext, escalation: Escalation, index: int) -> None:
         self.spec = context.stages[index]
-        self.inputs = HeldInputs()
+        self.inputs = StageEvidence(context, index)
         self.breaker = CircuitBreaker()
         # The error types that may have been an outage.
         self.outage_types: set[str] = set()
@@ -87,7 +52,7 @@ class StageRounds:
         self._context = context
         self._index = index
         self._later_names = {stage.name for stage in context.stages[index + 1 :]}
-        self._timeouts = RetryTimeouts(self.inputs, context.start_s)
+        self._escalation = escalation
         self._search = CanarySearch(context.canaries)
         # Whether an input without output rows may have ended before the stage.
         self._may_be_skipped = any(s.kind in ("filter", "flat_map") for s in context.stages[:index])
@@ -157,14 +122,16 @@ class StageRounds:
     def _is_probing(self) -> bool:
         return self._probe.intersect(self._context.leases.leased)
 
-    def record_failure(self, holder_id: str, report: FailedInput, time_s: float) -> None:
-        position, failure, context = report.position, report.failure, self._context
-        if previous := self.inputs.histories.get(position):
-            report.failure = failure = replace(failure, row_key=previous.find_row_key(failure))
-            row_keys = {failure.row_key, previous.report.failure.row_key}
-            self._has_moved |= len(row_keys - {None}) > 1
-        history = self.inputs.record_failure(report)
-        if history.attempt_count > _MAX_ATTEMPT_COUNT:
+    def compare_rows(self, previous: Failure, failure: Failure) -> None:
+        """Take two successive failures of one input."""
+        row_keys = {previous.row_key, failure.row_key} - {None}
+        self._has_moved |= previous.stage == failure.stage and len(row_keys) > 1
+
+    def record_failure(self, holder_id: str, record: FailureRecord, time_s: float) -> None:
+        report, context = record.report, self._context
+        position, failure = report.position, report.failure
+        self.inputs.hold_input(report)
+        if record.attempt_count > _MAX_ATTEMPT_COUNT:
             self._fault = (
                 f"input {report.input_id!r} has failed {_MAX_ATTEMPT_COUNT} times in stage "
                 f"{self.spec.name!r}, but so have valid inputs: {failure.format_error()}"
@@ -174,7 +141,7 @@ class StageRounds:
             or (not self._needs_canaries and failure.error_type in self._error_types)
             or (not context.canaries.outputs and position in context.earlier_errors)
         ):
-            self._count_without_check(history, time_s)
+            self._count_without_check(record, time_s)
             return
         if position in self._probe and failure.is_executor_healthy:
             self._probe.clear()
@@ -192,9 +159,6 @@ class StageRounds:
     def record_outputs(self, positions: BitMap, time_s: float) -> None:
         """Note that the inputs at `positions`, which passed the stage, have been committed."""
         self._is_proven = self._needs_canaries = True
-        retried = filter(None, map(self.inputs.histories.get, positions & self._context.held))
-        if any(history.counted for history in retried):
-            self._timeouts.record_success()
         self._failed_probes, self._stop_deadline_s = [], time_s + OUTAGE_TIMEOUT_S
         # Their calls may have been at any time of the run, and on any worker.
         self.breaker.record_success("", self._context.start_s)
@@ -254,13 +218,13 @@ class StageRounds:
                 "no error entry. If they are invalid, pass max_error_rate=1 to write_delta() to "
                 "record them."
             )
-        elif not context.accepts_all_errors and len(self.inputs.histories) >= URGENT_FAILURE_COUNT:
+        elif not context.accepts_all_errors and len(self.inputs.held) >= URGENT_FAILURE_COUNT:
             return self._fault  # So many failures in a row are more likely an outage.
         self._needs_canaries = False
         self._set_state("closed", time_s)
         self._resolve_failures(self._check_count, is_stage_up=False)
         for position in self.inputs.waiting.copy():
-            self._count_without_check(self.inputs.histories[position], time_s)
+            self._count_without_check(context.records[position], time_s)
         return None
 
     def _has_pending_success(self, time_s: float) -> bool:
@@ -305,13 +269,15 @@ class StageRounds:
         if failure.success_age_s is not None:
             self.breaker.record_success(failure.worker_id, time_s - failure.success_age_s)
 
-    def _count_without_check(self, history: FailureHistory, time_s: float) -> None:
-        failure = history.report.failure
+    def _count_without_check(self, record: FailureRecord, time_s: float) -> None:
+        failure = record.report.failure
+        record.is_retryable |= failure.may_be_temporary
         # Exhausted probes have already waited for an outage to end.
         may_be_outage = failure.may_be_outage and self._needs_canaries
         failure = replace(failure, row_key=0, exact_row_key=0, may_be_outage=may_be_outage)
-        self.inputs.count_failure(history, failure, time_s)
-        self._immediate.add(history.report.position)
+        if failure.stage == self.spec.name:
+            self.inputs.count_failure(record, CountedFailure(failure, time_s, time_s))
+        self._immediate.add(record.report.position)
 
     def _is_check_due(self, time_s: float) -> bool:
         context, leases = self._context, self._context.leases
@@ -321,7 +287,7 @@ class StageRounds:
             return False
         if self.breaker.state == "open" or len(self._unchecked) >= URGENT_FAILURE_COUNT:
             return True
-        if self.inputs.is_throttled and self.inputs.rounds[-1].intersect(leases.leased):
+        if self.inputs.is_throttled and self.inputs.last_round.intersect(leases.leased):
             return time_s >= self._last_check_s + MAX_BACKOFF_S  # Canaries would take its quota.
         if not context.canaries.outputs:  # The first commit brings canaries.
             return leases.leased <= context.held
@@ -518,21 +484,22 @@ class StageRounds:
         inputs, success_times_s = self.inputs, self.breaker.success_times_s
         while self._unchecked and self._unchecked[0][0] <= check_index:
             _, position, failure, time_s = self._unchecked.popleft()
-            if (history := inputs.histories.get(position)) is None:
+            if (record := self._context.records.get(position)) is None:
                 continue
-            # A call that has timed out began to fail when it started.
             call_s = self.spec.timeout_s if failure.kind == "timeout" else 0.0
-            is_worker_up = success_times_s[failure.worker_id] >= history.last_time_s - call_s
-            history.record_interruption(failure, time_s, is_stage_up=is_stage_up)
+            counted = record.list_counted(failure.stage)
+            previous_s = counted[-1].end_s - call_s if counted else -math.inf
+            is_worker_up = success_times_s[failure.worker_id] >= previous_s
+            record.record_interruption(failure, time_s, is_stage_up=is_stage_up)
             if (
                 is_stage_up
                 and failure.is_executor_healthy
                 and failure.row_key is not None
                 and is_worker_up
                 and not self.breaker.is_failing_canaries(failure.worker_id)
-                and not history.split_running_rows(failure)
+                and not record.split_running_rows(failure)
             ):
-                inputs.count_failure(history, failure, time_s, call_s)
+                inputs.count_failure(record, CountedFailure(failure, time_s - call_s, time_s))
             else:
                 inputs.waiting.add(position)
 
@@ -574,14 +541,14 @@ class StageRounds:
         if scheduler.accepts_inputs(preferred_id) and preferred_id not in self._check_times_s:
             return preferred_id
         holder_ids = self._context.leases.find_holders(first)
-        failed_ids = [self.inputs.histories[key].report.failure.worker_id for key in first]
+        failed_ids = self._context.records[first.min()].failed_ids if first else ()
         return min(
             scheduler.list_retry_candidates(),
             key=lambda worker_id: (
                 worker_id in self._check_times_s,
                 worker_id in holder_ids,
                 self.breaker.get_failed_check_time(worker_id),
-                worker_id in failed_ids,
+                failed_ids.count(worker_id),
             ),
             default=None,
         )
@@ -595,91 +562,20 @@ class StageRounds:
         return self._sample & leases.available
 
     def _start_probe(self, worker_id: str, time_s: float) -> None:
-        waiting, histories = self.inputs.waiting, self.inputs.histories
+        waiting, records = self.inputs.waiting, self._context.records
         if waiting and not self._is_probing:
             if self._probe:  # It was lost, or has passed this stage.
                 self._failed_probes.clear()
             counts = Counter(self._failed_probes)
-            position = min(waiting, key=lambda key: (counts[key], -histories[key].unhealthy_count))
+            position = min(waiting, key=lambda key: (counts[key], -records[key].unhealthy_count))
             self._probe = BitMap([position])
-            self._retry_inputs(worker_id, self._probe, "probe", time_s)
-        self._lease_inputs(worker_id, self._select_sample(), "urgent")
+            self._escalation.retry_inputs(self.inputs, self._probe, worker_id, "probe", time_s)
+        if sample := self._select_sample():
+            self._context.scheduler.retry_inputs(worker_id, sample, "urgent")
 
     def _start_round(self, positions: BitMap, time_s: float, preferred_id: str = "") -> None:
-        context, histories = self._context, self.inputs.histories
-        if not positions or (worker_id := self._select_worker(positions, preferred_id)) is None:
-            return
-        waiting, isolated = self.inputs.waiting, BitMap()
-        positions = positions - self._retry_hanging_inputs(positions)
-        probes = [k for k in positions if histories[k].unhealthy_count >= _MAX_UNHEALTHY_COUNT]
-        if self.spec.kind == "map_batches" or self.spec.is_async:
-            isolated.update(filter(self._needs_isolation, positions))
-        self._retry_inputs(worker_id, BitMap(probes[:1]), "probe", time_s)
-        self._retry_inputs(
-            worker_id, (isolated & waiting)[:_MAX_EXPEDITED_COUNT], "isolated", time_s
-        )
-        positions = (positions - isolated) & waiting
-        self._retry_inputs(worker_id, positions[:_MAX_EXPEDITED_COUNT], "urgent", time_s)
-        # An executor tracks its row only for expedited inputs, so those without one keep waiting.
-        remaining = context.leases.select_unleased(positions & waiting)
-        remaining = BitMap(
-            [k for k in remaining if histories[k].report.failure.row_key is not None]
-        )
-        waiting -= remaining
-        context.leases.requeue_positions(remaining)
+        def select_worker(position: int) -> str | None:
+            return self._select_worker(BitMap([position]), "")
 
-    def _retry_hanging_inputs(self, positions: BitMap) -> BitMap:
-        """Lease and return those of `positions` whose blocking calls time out, if they are few."""
-        histories = self.inputs.histories
-        hanging = BitMap([k for k in positions if histories[k].report.failure.kind == "timeout"])
-        if self.spec.is_async or self.spec.is_retried or len(hanging) > _MAX_HANGING_COUNT:
-            return BitMap()
-        options = AttemptOptions(timeout_stage_index=self._index)
-        for single in (BitMap([position]) for position in hanging):
-            if worker_id := self._select_worker(single, ""):
-                self._lease_inputs(worker_id, single, "probe", options)
-        return hanging
-
-    def _needs_isolation(self, position: int) -> bool:
-        """Return whether the input may fail, or have been failed by, others that run beside it."""
-        history = self.inputs.histories[position]
-        failure = history.report.failure
-        if failure.kind == "error" and failure.error_type in self.inputs.transient_counts:
-            return not (self.spec.is_async or failure.is_executor_healthy or failure.may_be_outage)
-        if failure.is_executor_healthy:
-            return not self.spec.is_async
-        # A short outage also fails many inputs at once, and does not repeat.
-        return history.attempt_count > 1 or not (failure.may_be_outage or self.spec.is_async)
-
-    def _retry_inputs(
-        self, worker_id: str, positions: BitMap, role: AttemptRole, time_s: float
-    ) -> None:
-        """Lease held inputs, each with the time for which its calls may wait in place."""
-        grant_timeout = partial(
-            self._timeouts.grant_timeout,
-            worker_count=self._context.scheduler.holder_count,
-            has_canaries=bool(self._context.canaries.outputs),
-        )
-        # An executor knows the attempt of a batch only if the batch has no other.
-        waiting_role = "isolated" if role == "urgent" and self.spec.kind == "map_batches" else role
-        others = positions.copy()
-        for position in positions if self.spec.is_retried and self._needs_canaries else ():
-            history = self.inputs.histories[position]
-            if (timeout_s := grant_timeout(history, time_s)) or history.row_barriers:
-                others.remove(position)
-                options = AttemptOptions(timeout_s, row_barriers=history.row_barriers)
-                self._lease_inputs(worker_id, BitMap([position]), waiting_role, options)
-        self._lease_inputs(worker_id, others, role)
-
-    def _lease_inputs(
-        self,
-        worker_id: str,
-        positions: BitMap,
-        role: AttemptRole,
-        options: AttemptOptions | None = None,
-    ) -> None:
-        context, leases = self._context, self._context.leases
-        self.inputs.waiting -= positions
-        # An exclusive input has since been lost with workers, and belongs to the quarantine.
-        if positions := positions - leases.exclusive - leases.get_positions(worker_id):
-            context.scheduler.retry_inputs(worker_id, positions, role, options)
+        if positions and (worker_id := self._select_worker(positions, preferred_id)):
+            self._escalation.start_round(self.inputs, positions, worker_id, select_worker, time_s)

@@ -9,7 +9,7 @@ from msgspec import Struct
 # crash:     the executor's process ended while it ran only this input.
 # timeout:   a call exceeded the stage's `timeout_s`.
 # oversized: the input does not fit in this worker's memory budget.
-# killed:    a signal from outside ended the executor; it counts as a lost worker does.
+# killed:    a signal from outside ended the executor, perhaps because of another input.
 FailureKind = Literal["error", "invalid", "crash", "timeout", "oversized", "killed"]
 
 # An outage shorter than the first never causes an error entry or stops a job. A job stops once a
@@ -51,7 +51,8 @@ class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=F
     @property
     def may_be_temporary(self) -> bool:
         """Whether an entry needs failures that span `MIN_OUTAGE_TIMEOUT_S`."""
-        return self.may_be_outage or self.is_storage_error or self.kind == "timeout"
+        may_wait = self.may_be_outage or self.is_storage_error or self.kind == "timeout"
+        return may_wait and not self.is_cpu_bound
 
     def format_error(self) -> str:
         return f"{self.error_type}: {self.message}"

@@ -101,6 +101,8 @@ class ErrorEntry(Struct, frozen=True, kw_only=True):
     message: str
     traceback: str
     attempt_count: int
+    # Whether an outage or a lost worker could explain it.
+    is_retryable: bool = False
 
 
 class _Decompressors(threading.local):

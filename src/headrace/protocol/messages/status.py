@@ -72,17 +72,20 @@ class WorkerRecord(Struct, kw_only=True):
     peak_bytes: int = 0
 
 
-class InputLosses(Struct, frozen=True):
-    """The inputs without an outcome that were lost with workers, as serialized bitmaps."""
+class LostAttempts(Struct, frozen=True):
+    """The inputs without an outcome that were lost with one worker."""
 
+    worker_id: str
+    # A serialized bitmap.
+    positions: bytes
+    # By position: for how long it had run in isolation, if that loss is confirmed.
+    isolated_durations_s: dict[int, float]
+
+
+class InputLosses(Struct, frozen=True):
     # The positions are valid only in this run.
     run_id: str
-    # Item `i` holds the inputs that were lost more than `i` times.
-    levels: list[bytes]
-    # The inputs with a confirmed loss in isolation.
-    confirmed: bytes
-    # By worker id: the inputs that have one loss fewer if that worker returns.
-    revocable: dict[str, bytes]
+    deaths: list[LostAttempts] = []
 
 
 class JobHistory(Struct, frozen=True, kw_only=True, tag=True):

@@ -1,0 +1,180 @@
+"""The one record of each input that has failed, or that was lost more than once."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from headrace.coordinator.attribution.canaries import CanaryLeases
+from headrace.coordinator.attribution.hosts import StageHosts
+from headrace.coordinator.history import EventHistory
+from headrace.coordinator.scheduling.leases import LeaseTable
+from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.protocol.messages.failure import FailedInput, Failure
+from headrace.protocol.messages.job import StageSpec
+
+# Each split of the rows that were running at a crash costs a retry the latency of this many calls.
+_SPLIT_FACTOR = 8
+_MAX_BARRIER_COUNT = 256
+_WORKER_LOST = Failure(
+    kind="killed",
+    stage="",
+    error_type="WorkerLost",
+    message="at least 2 workers were lost while running only this input",
+)
+
+
+@dataclass(slots=True, eq=False)
+class Death:
+    """The attempts that ended with one worker, or with the links to it."""
+
+    worker_id: str
+    time_s: float
+    # None while the worker is connected. Then only links were lost, which is no input's fault.
+    confirmation_s: float | None = None
+    # The size of the cluster without the worker. None if an earlier coordinator saw the death.
+    survivor_count: int | None = None
+    # The inputs that may have caused it, and those of them that had no other holder.
+    positions: BitMap = field(default_factory=BitMap)
+    lost: BitMap = field(default_factory=BitMap)
+
+
+class Loss(NamedTuple):
+    death: Death
+    # The attempt was exposed to deaths from this time on.
+    start_s: float
+    # The number of inputs that were lost with it, and not for the first time.
+    group_size: int = 1
+    is_isolated: bool = False
+
+    @property
+    def duration_s(self) -> float:
+        return max(self.death.time_s - self.start_s, 0.0)
+
+
+class CountedFailure(NamedTuple):
+    failure: Failure
+    # They differ for a call that hung, which began to fail when it started.
+    start_s: float
+    end_s: float
+
+
+class FailureRecord(Struct, gc=False):
+    """Everything from which an input's next attempt and its error entry are decided."""
+
+    # Its latest failure.
+    report: FailedInput
+    attempt_count: int = 0
+    # The worker that ran the stage in each failed attempt.
+    failed_ids: tuple[str, ...] = ()
+    # Whether an outage or a lost worker could explain its entry.
+    is_retryable: bool = False
+    # The failures that no executor, worker or outage of their stage can have caused.
+    counted: tuple[CountedFailure, ...] = ()
+    # Its latest failures in a row whose executors may have been broken.
+    unhealthy_count: int = 0
+    # Whether its latest attempt must not decide, because its calls could not wait in place.
+    lacks_timeout: bool = False
+    # When it last lost work while the stage was down, and how long after the time before.
+    interruption_s: float = -math.inf
+    interruption_interval_s: float = 0.0
+    # The `AttemptOptions.row_barriers` of its retries.
+    row_barriers: tuple[int, ...] = ()
+    # By stage index: the largest budget that was too small.
+    failed_bytes: dict[int, int] | None = None
+    # The attempts that named a larger worker, and failed on a smaller one.
+    misrouted_count: int = 0
+    kill_count: int = 0
+    losses: tuple[Loss, ...] = ()
+    # Whether another suspect has since been lost in isolation, and may have caused `losses`.
+    has_shared_losses: bool = False
+    # When it was last leased as a suspect, and how often it has run in isolation.
+    lease_s: float = -math.inf
+    isolation_count: int = 0
+    has_failed_in_isolation: bool = False
+
+    def list_counted(self, stage_name: str) -> list[CountedFailure]:
+        return [item for item in self.counted if item.failure.stage == stage_name]
+
+    def list_losses(self) -> list[Loss]:
+        """Return the losses whose worker has died and not returned."""
+        return [loss for loss in self.losses if loss.death.confirmation_s is not None]
+
+    def split_running_rows(self, failure: Failure) -> bool:
+        """Separate the rows that were running at a crash. Return True if that replaces counting it.
+
+        The thread of any running call can end the process. The call whose step was running is the
+        likely cause, until crashes have had different keys.
+        """
+        start, stop = failure.running_rows
+        if stop - start <= 1 or len(previous := self.row_barriers) >= _MAX_BARRIER_COUNT:
+            return False
+        row_keys = {item.failure.row_key for item in self.list_counted(failure.stage)}
+        if failure.row_index is None or len(row_keys) > 1:
+            step = math.ceil((stop - start) / _SPLIT_FACTOR)
+            self.row_barriers = tuple(sorted({*previous, *range(start, stop, step), stop}))
+        return self.row_barriers != previous
+
+    def find_row_key(self, failure: Failure) -> int | None:
+        """Return the `row_key` of the first counted failure at the same `row_index`, or its own.
+
+        A row with a random value has another checksum in each attempt. The key 0 names no row.
+        """
+        if failure.row_key and failure.row_index is not None:
+            for earlier, *_ in self.list_counted(failure.stage):
+                if earlier.row_key and earlier.row_index == failure.row_index:
+                    return earlier.row_key
+        return failure.row_key
+
+    def record_interruption(self, failure: Failure, time_s: float, *, is_stage_up: bool) -> None:
+        """Take a failure at `time_s`, and whether the check after it has passed."""
+        if not failure.is_executor_healthy or failure.success_age_s is None:
+            return
+        if is_stage_up:
+            self.interruption_s, self.interruption_interval_s = -math.inf, 0.0
+        elif time_s - failure.success_age_s > self.interruption_s:
+            if self.interruption_s > -math.inf:
+                self.interruption_interval_s = time_s - self.interruption_s
+            self.interruption_s = time_s
+
+
+@dataclass(kw_only=True)
+class PolicyContext:
+    """What all parts of a run's failure policy share."""
+
+    run_id: str
+    stages: list[StageSpec]
+    leases: LeaseTable
+    scheduler: Scheduler
+    canaries: CanaryLeases
+    hosts: StageHosts
+    history: EventHistory
+    earlier_errors: BitMap
+    # `max_error_rate=1` asks for entries even if a stage has never succeeded.
+    accepts_all_errors: bool
+    start_s: float
+    # Whether a worker of another job could run a stage.
+    has_spare_worker: Callable[[StageSpec], bool]
+    # By position, until the input has an outcome.
+    records: dict[int, FailureRecord] = field(default_factory=dict)
+    recorded: BitMap = field(default_factory=BitMap)
+    # Those of them whose failures await checks.
+    held: BitMap = field(default_factory=BitMap)
+    # The records that are due an error entry.
+    rejected: list[FailureRecord] = field(default_factory=list)
+    # Why each worker that is due to be excluded for a while is, by worker id.
+    worker_faults: dict[str, str] = field(default_factory=dict)
+
+    def open_record(self, position: int, report: FailedInput | None = None) -> FailureRecord:
+        """Return the input's record. A new one has `report`, or else that of a lost worker."""
+        if (record := self.records.get(position)) is None:
+            record = self.records[position] = FailureRecord(report or build_loss_report(position))
+            self.recorded.add(position)
+        return record
+
+
+def build_loss_report(position: int) -> FailedInput:
+    return FailedInput(position, "", "", _WORKER_LOST)

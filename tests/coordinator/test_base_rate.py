@@ -1,0 +1,133 @@
+"""An input is a suspect only if it loses more workers than its exposure explains."""
+
+import itertools
+import math
+import random
+
+import pytest
+
+from headrace.protocol.messages import control
+from headrace.protocol.messages.reports import StageCounters, StageReport
+from tests.support.coordinator_harness import STAGES, start_cluster
+
+STEP_S = 0.5
+
+
+class ChurnCluster:
+    """Each worker runs one input at a time. A dead worker is replaced at once.
+
+    Args:
+        fatal_delays_s: By position, an iterator of the times after which it kills its worker.
+    """
+
+    def __init__(self, worker_count, input_count, input_s, fatal_delays_s=None):
+        self._new_ids = map(str, itertools.count())
+        self.worker_ids = list(itertools.islice(self._new_ids, worker_count))
+        self.harness = start_cluster(input_count, self.worker_ids)
+        self.fatal_count = 0
+        self._input_s, self._fatal_delays_s = input_s, fatal_delays_s or {}
+        # By worker id: the position that it runs, and when that ends.
+        self._attempts = {}
+
+    def count_suspects(self):
+        return self.harness.get_status().event_counts.get("input_suspected", 0)
+
+    def replace_worker(self, index):
+        self.harness.disconnect_worker(self.worker_ids[index])
+        self.worker_ids[index] = next(self._new_ids)
+        self.harness.connect_worker(self.worker_ids[index])
+
+    def run_job(self, duration_s, lifetime_s=math.inf, seed=0):
+        harness, generator = self.harness, random.Random(seed)
+        end_s = harness.time_s + duration_s
+        while harness.time_s < end_s and not harness.get_status().has_ended:
+            for index in range(len(self.worker_ids)):
+                if generator.random() < STEP_S / lifetime_s or not self._run_worker(index):
+                    self.replace_worker(index)
+            harness.advance_time(STEP_S, step_s=STEP_S)
+
+    def _run_worker(self, index):
+        """Return False if an input kills the worker."""
+        harness, worker_id = self.harness, self.worker_ids[index]
+        held = harness.held[worker_id]
+        position, end_s = self._attempts.get(worker_id, (None, math.inf))
+        if position is not None and position in held:
+            if harness.take_messages(worker_id, control.RevokeInputs):
+                harness.return_inputs(worker_id, set(held) - {position})
+            if harness.time_s >= end_s and position in self._fatal_delays_s:
+                self.fatal_count += 1
+                return False
+            if harness.time_s >= end_s:
+                harness.report_bundle(worker_id, [position])
+        if not held:
+            harness.request_lease(worker_id, 1)
+        if held and (position is None or position not in held):
+            delays_s = self._fatal_delays_s.get(held.min())
+            duration_s = next(delays_s) if delays_s else self._input_s
+            self._attempts[worker_id] = held.min(), harness.time_s + duration_s
+        reports = [StageReport(StageCounters(busy_s=harness.time_s))] * len(STAGES)
+        harness.send_heartbeat(worker_id, stages=reports)
+        return True
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("worker_count", "input_count", "input_s", "lifetime_s"), [(4, 3, 200, 120), (12, 60, 60, 120)]
+)
+def test_ordinary_churn_creates_no_entry(seed, worker_count, input_count, input_s, lifetime_s):
+    cluster = ChurnCluster(worker_count, input_count, input_s)
+
+    cluster.run_job(1000, lifetime_s, seed)
+
+    assert cluster.harness.table.errors == {}
+
+
+def test_valid_inputs_run_in_parallel_after_a_rotation_of_all_workers():
+    cluster = ChurnCluster(6, 6, input_s=30)
+    for index in range(30):
+        cluster.run_job(2)
+        cluster.replace_worker(index % 6)
+
+    cluster.run_job(75)
+
+    assert len(cluster.harness.table.outputs) == 6
+
+
+def test_losses_after_irregular_times_need_more_deaths_and_give_a_retryable_entry():
+    delays_s = itertools.cycle([6, 14, 9, 20, 12, 17])
+    cluster = ChurnCluster(4, 1, input_s=40, fatal_delays_s={0: delays_s})
+
+    cluster.run_job(1000)
+
+    assert cluster.fatal_count == 9
+    assert cluster.harness.table.errors[0].is_retryable
+
+
+@pytest.mark.parametrize(("worker_count", "is_retryable"), [(1, True), (4, False)])
+def test_entry_is_final_only_if_other_workers_have_survived(worker_count, is_retryable):
+    cluster = ChurnCluster(worker_count, 1, input_s=1, fatal_delays_s={0: itertools.repeat(3)})
+
+    cluster.run_job(200)
+
+    assert cluster.fatal_count == 5
+    assert cluster.harness.table.errors[0].is_retryable == is_retryable
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_fatal_input_is_found_under_churn(seed):
+    cluster = ChurnCluster(12, 200, input_s=10, fatal_delays_s={20: itertools.repeat(2)})
+
+    cluster.run_job(1000, lifetime_s=240, seed=seed)
+
+    assert list(cluster.harness.table.errors) == [20]
+
+
+def test_as_many_fatal_inputs_as_workers_do_not_excuse_each_other():
+    cluster = ChurnCluster(4, 8, 1, {position: itertools.repeat(1) for position in range(4)})
+
+    cluster.run_job(300)
+
+    assert sorted(cluster.harness.table.errors) == [0, 1, 2, 3]
+    assert cluster.fatal_count <= 6 * 4
