@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.coordinator.attribution.held_inputs import MAX_FAILURE_COUNT
+from headrace.coordinator.attribution.evidence import MAX_FAILURE_COUNT
 from headrace.coordinator.attribution.rounds import URGENT_FAILURE_COUNT
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, FailedInput, Failure
@@ -157,8 +157,8 @@ def test_killed_executors_count_only_in_isolation():
         cluster.report_failure("a", 1, kind="killed", error_type="ExecutorKilled")
         kill_count += 1
     entry = cluster.table.errors[1]
-    # The fifth kill, which is the second in isolation, is the first that needs a canary.
-    assert (entry.error_type, entry.attempt_count, kill_count) == ("ExecutorKilled", 6, 10)
+    assert (entry.error_type, entry.attempt_count, kill_count) == ("ExecutorKilled", 10, 10)
+    assert cluster.get_status().event_counts["input_suspected"] == 1
 
 
 def test_inputs_that_kill_their_executors_do_not_excuse_each_other():
