@@ -119,6 +119,8 @@ class CoordinatorHost(Host):
                 pass
             case commands.SendLease(connection_id, run_id, positions):
                 records = [build_input_record(position) for position in positions]
+                for item in records:
+                    item.stored_parts = command.stored_parts.get(item.position, ())
                 self._sockets[connection_id].send(GrantLease(run_id, records))
             case commands.CloseConnection(connection_id):
                 self._sockets[connection_id].close()
@@ -150,8 +152,8 @@ class CoordinatorHost(Host):
             case commands.Commit(job_id):
                 self._commit, self._copies = command, {}
                 self._run_operation(job_id, self._apply_commit)
-            case commands.DeleteParts():
-                pass
+            case commands.DeleteParts(_, parts):
+                self._world.table.delete_parts(parts)
             case commands.FinishRewrite(job_id, task_id, outcome):
                 task = self._awaited_tasks.pop(task_id)
                 if isinstance(outcome, RewriteResult) and outcome.file:

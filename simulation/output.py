@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from headrace.batch.sequence import extend_path
 from headrace.protocol.messages.executor import EmitBlock, GrantBlock, RequestBlock
+from headrace.protocol.messages.parts import PartMarker
 from headrace.protocol.messages.segment import NO_BLOCK, Segment
 from simulation.executor import Coroutine, Executor
 from simulation.scenario import Row
@@ -21,6 +22,7 @@ class SegmentWriter:
         self._segments: list[Segment] = []
         self._rows: list[Row] = []
         self._index = self._start = self._end = 0
+        self._requeue_offset: int | None = None
 
     def request_block(self, min_bytes: int) -> None:
         if not self._is_block_requested:
@@ -34,6 +36,20 @@ class SegmentWriter:
     def is_full(self) -> bool:
         """Whether the block holds as many segments as the real writer allows."""
         return len(self._segments) >= 8
+
+    @property
+    def next_index(self) -> int:
+        return self._index
+
+    def set_requeue_offset(self, offset: int | None) -> None:
+        """Emit the segments so far, and send later ones to the fused stage at `offset`."""
+        if self._segments:
+            self.emit_block()
+        self._requeue_offset = offset
+
+    def append_marker(self, marker: PartMarker) -> None:
+        self.cut_segment(is_last=False)
+        self._segments[-1].marker = marker
 
     def append_row(self, row: Row, size_bytes: int = 0) -> Coroutine[None]:
         size_bytes = size_bytes or self._executor.scenario.inputs[row.position].row_bytes
@@ -63,7 +79,8 @@ class SegmentWriter:
 
     def emit_block(self) -> None:
         if self._segments or self._block:
-            self._executor.send_message(EmitBlock(self._segments, self._block is not None))
+            message = EmitBlock(self._segments, self._block is not None, 0, self._requeue_offset)
+            self._executor.send_message(message)
         self._segments, self._rows, self._block = [], [], None
         self._start = self._end = 0
 

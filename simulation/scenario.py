@@ -53,6 +53,8 @@ class Row(NamedTuple):
     stage_index: int
     # A faulty worker has computed it, or a row that it derives from.
     is_wrong: bool = False
+    # For a splittable stage: the row stands for this part of its input.
+    part_index: int | None = None
 
 
 @dataclass(slots=True)
@@ -66,6 +68,8 @@ class InputProfile:
     heap_bytes: int = 0
     defect: Defect | None = None
     is_duplicate: bool = False
+    # The part that fails its check after its last row.
+    mismatch_index: int | None = None
 
 
 @dataclass
@@ -81,6 +85,9 @@ class Scenario:
     has_faulty_worker: bool = False
     # Whether memory and credits are checked after every step, which takes most of the time.
     checks_invariants: bool = True
+    # The rows of one part, if a stage is splittable, and the share of stored parts that vanish.
+    part_rows: int = 1
+    lost_part_share: float = 0.0
     may_have_stale_outcomes: ClassVar[bool] = True
     # By stage kind: the executors that replace the default ones.
     executor_classes: ClassVar[dict[str, Any]] = {}
@@ -95,11 +102,13 @@ class Scenario:
         )
 
     def apply_stage(self, row: Row) -> list[Row]:
-        position, row_index, stage_index, is_wrong = row
+        position, row_index, stage_index, is_wrong, part_index = row
         kind = self.stages[stage_index].kind
         if self.stages[stage_index].name.startswith("flat_map"):
-            row_count = self.inputs[position].row_count
-            return [Row(position, index, stage_index + 1, is_wrong) for index in range(row_count)]
+            indexes = range(self.inputs[position].row_count)
+            if part_index is not None:
+                indexes = indexes[part_index * self.part_rows :][: self.part_rows]
+            return [Row(position, index, stage_index + 1, is_wrong) for index in indexes]
         is_dropped = kind == "filter" and (position + row_index) % 3 == 0
         return [] if is_dropped else [Row(position, row_index, stage_index + 1, is_wrong)]
 
@@ -142,6 +151,14 @@ def build_stages(kinds: list[_Kind]) -> list[StageSpec]:
         for index, kind in enumerate(kinds)
     ]
     return [*stages, StageSpec(name="write", kind="write")]
+
+
+def make_splittable(stages: list[StageSpec]) -> list[StageSpec]:
+    """Return `stages` as with `split=` on the first flat_map, which an ordered stage disables."""
+    first = next((stage for stage in stages if stage.name.startswith("flat_map")), None)
+    if any(stage.is_ordered for stage in stages):
+        return stages
+    return [replace(stage, is_splittable=stage is first) for stage in stages]
 
 
 def generate_scenario(random: Random) -> Scenario:

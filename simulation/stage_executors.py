@@ -11,10 +11,12 @@ from headrace.protocol.messages.executor import (
     AttemptsFailed,
     DiscardAttempts,
     GrantBlock,
+    PartsRejected,
     RunTask,
     SupervisorMessage,
     TrimTask,
 )
+from headrace.protocol.messages.parts import RejectedParts
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.units import MIB
@@ -22,6 +24,7 @@ from headrace.worker.commands import StartExecutor
 from simulation.arena import get_input_position
 from simulation.executor import Coroutine, Executor, ExecutorHost
 from simulation.output import SegmentWriter
+from simulation.parts import count_parts, queue_parts
 from simulation.scenario import OVERSIZED_BYTES, Row
 from simulation.stage_faults import StageCalls
 
@@ -30,6 +33,8 @@ _HANG_S = 1e9
 
 
 class StageExecutor(Executor):
+    task: RunTask
+
     def __init__(self, host: ExecutorHost, command: StartExecutor) -> None:
         super().__init__(host, command)
         self.output = SegmentWriter(self)
@@ -57,7 +62,7 @@ class StageExecutor(Executor):
 
     def handle_message(self, message: SupervisorMessage) -> Coroutine[None]:
         if isinstance(message, RunTask):
-            self.busy_s = 0.0
+            self.task, self.busy_s = message, 0.0
             yield from self.run_task(message)
             self.output.emit_block()
             self.abandoned_ids.clear()
@@ -162,8 +167,18 @@ class RowExecutor(StageExecutor):
             elif (held_bytes := (yield from self.call_stage([row]))) is None:
                 self.fail_attempt(attempt_id)
             else:
-                yield from self._push_rows(attempt_id, self.apply_stage(row))
+                yield from self._push_output(attempt_id, row)
                 self.free_heap(held_bytes)
+
+    def _push_output(self, attempt_id: int, row: Row) -> Coroutine[None]:
+        if count_parts(self, self.task, attempt_id, row):
+            yield from queue_parts(self, self.output, self.task, attempt_id, row)
+            return
+        yield from self._push_rows(attempt_id, self.apply_stage(row))
+        mismatch_index = self.scenario.inputs[row.position].mismatch_index
+        if row.part_index is not None and row.part_index == mismatch_index:
+            self.abandoned_ids.add(attempt_id)
+            self.send_message(PartsRejected(attempt_id, RejectedParts()))
 
 
 # A row, its segment and its index in that segment.

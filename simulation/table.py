@@ -17,6 +17,7 @@ from headrace.protocol.messages.outcome import (
     pack_input_ids,
     unpack_input_ids,
 )
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.rewrite import (
     ReplacementGroup,
     RewriteFailure,
@@ -62,6 +63,8 @@ class Table:
         self._clock = clock
         self._scenario = scenario
         self.files: dict[str, StoredFile] = {}
+        # The rows of each stored part, by the id of its run and its own.
+        self.parts: dict[tuple[str, PartId], list[Row]] = {}
         self.outputs = BitMap()
         self.errors = BitMap()
         self._duplicates: BitMap | None = None
@@ -123,8 +126,10 @@ class Table:
         if self._clock.random.random() < 0.7 or self._is_progress_outdated:
             self.audit_manifest(self._epoch)
         job_positions = self._job_positions if job_id == self._job_id else BitMap()
+        run_id = f"{job_id}/{self._final_epoch}/{self._audit_count}"
         return RunSnapshot(
-            run_id=f"{job_id}/{self._final_epoch}/{self._audit_count}",
+            run_id=run_id,
+            stored_parts=[part for part_run_id, part in self.parts if part_run_id == run_id],
             input_count=len(self._scenario.inputs),
             epoch=self._epoch,
             outputs=self.outputs.copy(),
@@ -141,6 +146,10 @@ class Table:
             needs_replay=bool(self.outputs) and not job_positions.intersect(self.outputs),
             needs_sample=job_positions.intersect(self.outputs),
         )
+
+    def delete_parts(self, parts: list[PartId]) -> None:
+        for key in [key for key in self.parts if key[1] in parts]:
+            del self.parts[key]
 
     def select_sample(self, outputs: BitMap) -> dict[int, int]:
         """Return the number of rows of some of `outputs` that have any."""

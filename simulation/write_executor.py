@@ -14,6 +14,7 @@ from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from simulation.executor import Coroutine, Executor, ExecutorHost
+from simulation.parts import PartWriter
 from simulation.scenario import Row
 
 _LIBRARY_BYTES = 50 * MIB
@@ -30,6 +31,7 @@ class WriteExecutor(Executor):
         self._trackers: defaultdict[int, SegmentTracker] = defaultdict(SegmentTracker)
         self._segments: defaultdict[int, list[tuple[SegmentPath, list[Row]]]] = defaultdict(list)
         self._whole_attempts: _WholeAttempts = {}
+        self._parts = PartWriter(self, self._start_upload)
 
     def get_construction_bytes(self) -> int:
         return _LIBRARY_BYTES
@@ -46,6 +48,9 @@ class WriteExecutor(Executor):
                 for attempt_id in attempt_ids:
                     self._trackers.pop(attempt_id, None)
                     self._segments.pop(attempt_id, None)
+                    self._parts.discard_attempt(attempt_id)
+            case protocol.SetPartScope():
+                self._parts.scope = message
             case protocol.CloseBundle():
                 self._close_bundle()
             case protocol.RewriteBundle(bundle, conflicts):
@@ -57,9 +62,18 @@ class WriteExecutor(Executor):
 
     def _add_segment(self, segment: Segment, *, is_replay: bool) -> None:
         attempt_id = segment.attempt_id
-        self._segments[attempt_id].append((segment.path, self.host.arena.read_rows(segment)))
-        if self._trackers[attempt_id].add(segment.path):
+        rows: list[Row] | None = self.host.arena.read_rows(segment)
+        if segment.marker:
+            rows = self._parts.read_marker(segment, segment.marker)
+        if rows is None:
+            return
+        tracker = self._trackers[attempt_id]
+        self._segments[attempt_id].append((segment.path, rows))
+        is_whole = tracker.add(segment.path)
+        self._parts.store_whole_parts(attempt_id, tracker, self._segments[attempt_id])
+        if is_whole:
             del self._trackers[attempt_id]
+            self._parts.discard_attempt(attempt_id)
             rows = [row for _, rows in sorted(self._segments.pop(attempt_id)) for row in rows]
             attempts = {attempt_id: (segment.position, rows)}
             if is_replay:

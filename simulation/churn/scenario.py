@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.units import KIB, MIB
 from simulation.churn.executors import StreamingDecoder, TimedModel
-from simulation.scenario import Defect, InputProfile, Scenario, build_stages
+from simulation.scenario import Defect, InputProfile, Scenario, build_stages, make_splittable
 
 # "kill" closes a worker's connections, "silent" sends nothing, and "drain" is SIGTERM with notice.
 RemovalMode = Literal["kill", "silent", "drain"]
@@ -27,6 +27,8 @@ class ChurnWorkload:
     # Further inputs, near the start of the manifest.
     long_input_count: int = 0
     long_input_s: float = 180.0
+    # That of one row of `split=`, or 0 without it.
+    part_s: float = 0.0
     row_s: float = 0.2
     load_s: float = 20.0
     # The rate of one decoder divided by that of the model.
@@ -51,6 +53,7 @@ class ChurnScenario(Scenario):
     def __init__(self, workload: ChurnWorkload, random: Random) -> None:
         stages = build_stages(["flat_map", "model", "ordered"][: 2 + workload.has_ordered_stage])
         stages = [replace(stage, timeout_s=workload.timeout_s) for stage in stages]
+        stages = make_splittable(stages) if workload.part_s else stages
         workers = [
             WorkerSpec(
                 worker_id="",
@@ -63,6 +66,7 @@ class ChurnScenario(Scenario):
         ]
         super().__init__(stages, workers, _generate_inputs(workload, random))
         self.awaits_idle_workers = False
+        self.part_rows = round(workload.part_s / workload.row_s)
         self.workload = workload
         # When the model finished each row that it got, and the last such time before its commit.
         self.call_times_s: list[float] = []

@@ -1,0 +1,28 @@
+"""Split inputs keep all invariants under faults."""
+
+from random import Random
+
+import pytest
+
+from simulation.runner import run_seed
+from simulation.scenario import generate_scenario, make_splittable
+
+
+def generate_split_scenario(seed):
+    """Return a drawn scenario with a splittable stage, failing checks and parts that vanish."""
+    random = Random(seed)
+    while True:
+        scenario = generate_scenario(random)
+        scenario.stages = make_splittable(scenario.stages)
+        if any(stage.is_splittable for stage in scenario.stages):
+            break
+    scenario.part_rows = random.choice([1, 2])
+    scenario.lost_part_share = random.choice([0, 0.3, 1])
+    for profile in scenario.inputs:
+        profile.mismatch_index = random.choices([None, 0, 2], [8, 1, 1])[0]
+    return scenario
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_invariants_hold(seed):
+    assert run_seed(seed, scenario=generate_split_scenario(seed)).step_count > 0
