@@ -6,12 +6,14 @@ _SPARE_CORE_COUNT = 2
 _SPARE_CORES_VARIABLE = "BENCHMARK_SPARE_CORES"
 
 
-def reserve_spare_cores(cores: list[int], required_count: int) -> list[int]:
+def reserve_spare_cores(
+    cores: list[int], required_count: int, spare_count: int = _SPARE_CORE_COUNT
+) -> list[int]:
     """Reserve the last of `cores` if `required_count` would remain, and return the remainder."""
-    if len(cores) < required_count + _SPARE_CORE_COUNT:
+    if not 0 < spare_count <= len(cores) - required_count:
         return cores
-    os.environ[_SPARE_CORES_VARIABLE] = " ".join(map(str, cores[-_SPARE_CORE_COUNT:]))
-    return cores[:-_SPARE_CORE_COUNT]
+    os.environ[_SPARE_CORES_VARIABLE] = " ".join(map(str, cores[-spare_count:]))
+    return cores[:-spare_count]
 
 
 def move_to_spare_cores() -> None:

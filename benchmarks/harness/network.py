@@ -6,7 +6,7 @@ import math
 import multiprocessing
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from benchmarks.harness.cores import move_to_spare_cores
@@ -25,17 +25,49 @@ class Link:
     download_bytes_per_s: float = math.inf
 
 
+class TrafficCounter:
+    """Counts the HTTP GET requests under `path_prefix` that pass a proxy, and their responses."""
+
+    def __init__(self, path_prefix: str) -> None:
+        self._request_prefix = f"GET {path_prefix}".encode()
+        self._counts = multiprocessing.get_context("spawn").RawArray("q", 2)
+
+    @property
+    def request_count(self) -> int:
+        return self._counts[0]
+
+    @property
+    def response_bytes(self) -> int:
+        return self._counts[1]
+
+    def create_observers(self) -> tuple[Callable[[bytes], None], Callable[[bytes], None]]:
+        """Return the callbacks for the request and the response chunks of one connection."""
+        is_counted = False
+
+        def count_request(chunk: bytes) -> None:
+            nonlocal is_counted
+            is_counted = chunk.startswith(self._request_prefix)
+            self._counts[0] += is_counted
+
+        def count_response(chunk: bytes) -> None:
+            self._counts[1] += is_counted * len(chunk)
+
+        return count_request, count_response
+
+
 def find_free_address() -> str:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 @contextlib.contextmanager
-def start_proxy(target_address: str, link: Link) -> Iterator[str]:
+def start_proxy(
+    target_address: str, link: Link, counter: TrafficCounter | None = None
+) -> Iterator[str]:
     """Yield the address of a process that forwards connections to `target_address` over `link`."""
     with socket.create_server(("127.0.0.1", 0), backlog=1024) as listener:
         process = multiprocessing.get_context("spawn").Process(
-            target=_run_proxy, args=(listener, target_address, link), daemon=True
+            target=_run_proxy, args=(listener, target_address, link, counter), daemon=True
         )
         process.start()
         try:
@@ -54,7 +86,10 @@ class _Direction:
         self._busy_until = 0.0
 
     async def forward_stream(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        on_chunk: Callable[[bytes], None] | None,
     ) -> None:
         chunks: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_WINDOW_CHUNK_COUNT)
         async with asyncio.TaskGroup() as tasks:
@@ -65,6 +100,8 @@ class _Direction:
                 if not chunk:
                     writer.write_eof()
                     return
+                if on_chunk:
+                    on_chunk(chunk)
                 writer.write(chunk)
                 await writer.drain()
 
@@ -80,7 +117,9 @@ class _Direction:
             await asyncio.sleep(start_time - time.monotonic())
 
 
-def _run_proxy(listener: socket.socket, target_address: str, link: Link) -> None:
+def _run_proxy(
+    listener: socket.socket, target_address: str, link: Link, counter: TrafficCounter | None
+) -> None:
     move_to_spare_cores()
     host, port = target_address.split(":")
     upload = _Direction(link.round_trip_ms / 2000, link.upload_bytes_per_s)
@@ -96,9 +135,10 @@ def _run_proxy(listener: socket.socket, target_address: str, link: Link) -> None
                     host, int(port), limit=_CHUNK_BYTES
                 )
                 cleanup.callback(target_writer.close)
+                on_request, on_response = counter.create_observers() if counter else (None, None)
                 async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(upload.forward_stream(reader, target_writer))
-                    tasks.create_task(download.forward_stream(target_reader, writer))
+                    tasks.create_task(upload.forward_stream(reader, target_writer, on_request))
+                    tasks.create_task(download.forward_stream(target_reader, writer, on_response))
             except* OSError:
                 pass  # Closing both connections reports the failure to the other side.
 

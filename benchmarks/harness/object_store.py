@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
 
-from benchmarks.harness.network import Link, start_proxy
+from benchmarks.harness.network import Link, TrafficCounter, start_proxy
 from tests.support.minio_server import MinioServer
 
 
@@ -25,10 +25,11 @@ def start_object_store(directory: Path) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def route_store_through(link: Link) -> Iterator[None]:
+def route_store_through(link: Link, counter: TrafficCounter | None = None) -> Iterator[None]:
     """Make processes that start in this context reach the running server over `link`."""
+    server_address = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://")
     with (
-        start_proxy(os.environ["AWS_ENDPOINT_URL"].removeprefix("http://"), link) as address,
+        start_proxy(server_address, link, counter) as address,
         mock.patch.dict(os.environ, AWS_ENDPOINT_URL=f"http://{address}"),
     ):
         yield

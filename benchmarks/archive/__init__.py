@@ -1,0 +1,1 @@
+"""The archive target in miniature: long remote recordings, where decoding is the limit."""

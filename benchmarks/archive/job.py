@@ -1,0 +1,164 @@
+"""One run of the archive job on a fresh cluster, and the verification of its table."""
+
+import os
+import threading
+import time
+import zlib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow.compute as pc
+from deltalake import DeltaTable
+
+import headrace
+from benchmarks.archive.preemption import PreemptibleCluster, Preemption
+from benchmarks.archive.recordings import SAMPLE_FPS, Recording, SegmentLibrary
+from benchmarks.harness.network import Link, TrafficCounter
+from benchmarks.harness.object_store import route_store_through
+from benchmarks.harness.topology import Worker
+from benchmarks.video.brightness import FRAME_SIZE
+from benchmarks.video.readers import FRAME_RATE
+from headrace.storage.store import get_delta_location
+
+MODEL_NAMES = ("first", "second")
+_EMBEDDING_LENGTH = 768
+_TIMEOUT_S = 7200
+
+
+@dataclass(frozen=True)
+class ArchiveJob:
+    inputs: list[Recording]
+    library: SegmentLibrary
+    bucket_uri: str
+    workers: list[Worker]
+    latency_ms: float
+    model_row_s: float
+
+
+@dataclass(frozen=True)
+class Measurement:
+    """What one run cost.
+
+    Attributes:
+        paid_core_s: The time of all cores, without the boot of replacements.
+        computed_row_counts: How many rows of each input the first model was called with.
+    """
+
+    wall_s: float
+    paid_core_s: float
+    loss_count: int
+    computed_row_counts: np.ndarray
+    request_count: int
+    response_bytes: int
+    peak_mib: float
+    cpu_shares: dict[str, float]
+    violations: dict[str, int]
+
+
+def compute_embeddings(checksums: list[int]) -> np.ndarray:
+    generators = map(np.random.default_rng, checksums)
+    return np.stack([rng.random(_EMBEDDING_LENGTH, np.float32) for rng in generators])
+
+
+class SleepingModel:
+    """Adds the column `name`. The first model also logs the input of each row."""
+
+    def __init__(self, name: str, row_s: float, log_directory: str) -> None:
+        self._name, self._row_s, self._log_directory = name, row_s, log_directory
+
+    def __call__(self, batch: dict) -> dict:
+        end_time = time.monotonic() + self._row_s * len(batch["frame"])
+        embeddings = compute_embeddings(list(map(zlib.crc32, batch["frame"])))
+        time.sleep(max(0.0, end_time - time.monotonic()))
+        if self._name == MODEL_NAMES[0]:
+            with open(f"{self._log_directory}/{os.getpid()}.rows", "ab") as log:
+                log.write(np.asarray(batch["number"], np.int64).tobytes())
+            return {**batch, self._name: embeddings}
+        names = ("number", "frame_index", MODEL_NAMES[0])
+        return {name: batch[name] for name in names} | {self._name: embeddings}
+
+
+def run_job(
+    job: ArchiveJob, directory: Path, preemption: Preemption | None, rng: np.random.Generator
+) -> Measurement:
+    directory.mkdir()
+    table_uri = f"{job.bucket_uri}/{directory.name}"
+    counter = TrafficCounter(f"/{job.bucket_uri.removeprefix('s3://')}/inputs/")
+    stopped = threading.Event()
+    with (
+        route_store_through(Link(job.latency_ms), counter),
+        PreemptibleCluster(job.workers, directory) as cluster,
+    ):
+        with ThreadPoolExecutor(1) as pool:
+            faults = preemption and pool.submit(cluster.preempt_workers, preemption, rng, stopped)
+            try:
+                wall_s = cluster.time_job(_build_pipeline(job, table_uri, directory), _TIMEOUT_S)
+            finally:
+                stopped.set()
+            end_time = time.monotonic()
+            if faults:
+                faults.result()
+        violations = cluster.count_violations()
+    boots_s = [
+        min(end, end_time) - start for start, end in cluster.boot_intervals if start < end_time
+    ]
+    numbers = np.concatenate([np.fromfile(path, np.int64) for path in directory.glob("*.rows")])
+    return Measurement(
+        wall_s,
+        (wall_s * len(job.workers) - sum(boots_s)) * job.workers[0].cpu_count,
+        len(boots_s),
+        np.bincount(numbers, minlength=len(job.inputs)),
+        counter.request_count,
+        counter.response_bytes,
+        cluster.summarize_memory()["peak_mib"],
+        cluster.cpu_account.summarize_shares(),
+        violations | _count_violations(job, table_uri),
+    )
+
+
+def _build_pipeline(job: ArchiveJob, table_uri: str, log_directory: Path) -> headrace.Pipeline:
+    items = [
+        {"input_id": str(number), "number": number, "uri": recording.uri}
+        for number, recording in enumerate(job.inputs)
+    ]
+    pipeline = headrace.from_items(items).fetch().decode_video(fps=SAMPLE_FPS, size=FRAME_SIZE)
+    for name in MODEL_NAMES:
+        arguments = [name, job.model_row_s, str(log_directory)]
+        pipeline = pipeline.map_batches(
+            SleepingModel, name=name, resources={name: 1}, fn_constructor_args=arguments
+        )
+    return pipeline.write_delta(table_uri)
+
+
+def _open_table(uri: str) -> DeltaTable | None:
+    location, options = get_delta_location(uri)
+    exists = DeltaTable.is_deltatable(location, options)
+    return DeltaTable(location, storage_options=options) if exists else None
+
+
+def _count_violations(job: ArchiveJob, table_uri: str) -> Counter[str]:
+    table = _open_table(table_uri).to_pyarrow_table()
+    errors = _open_table(f"{table_uri}/_errors")
+    entries = (
+        errors.to_pyarrow_table(columns=["input_id", "error_type"]).to_pylist() if errors else []
+    )
+    violations: Counter[str] = Counter()
+    for number, recording in enumerate(job.inputs):
+        rows = table.filter(pc.field("input_id") == str(number)).sort_by("row_index")
+        error_types = [entry["error_type"] for entry in entries if entry["input_id"] == str(number)]
+        if recording.is_damaged:
+            violations["undetected_damage"] += len(rows) > 0 or error_types != ["MediaError"]
+            continue
+        frame_indices = range(0, recording.duration_s * FRAME_RATE, FRAME_RATE // SAMPLE_FPS)
+        if error_types:
+            violations["valid_input_in_error_table"] += 1
+        elif rows["frame_index"].to_pylist() != list(frame_indices):
+            violations["wrong_frames"] += 1
+        else:
+            expected = compute_embeddings(job.library.read_checksums(recording)).ravel()
+            columns = (pc.list_flatten(rows[name]).to_numpy() for name in MODEL_NAMES)
+            violations["wrong_value"] += not all(np.array_equal(c, expected) for c in columns)
+    return violations
