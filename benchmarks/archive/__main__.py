@@ -25,12 +25,16 @@ from pathlib import Path
 import click
 import numpy as np
 
-from benchmarks.archive.bare import measure_bare_costs
+from benchmarks.archive.bare import (
+    BareCosts,
+    decode_with_headrace,
+    decode_with_pyav,
+    measure_bare_costs,
+)
 from benchmarks.archive.job import MODEL_NAMES, ArchiveJob, Measurement, run_job
 from benchmarks.archive.preemption import MODES, Preemption
 from benchmarks.archive.recordings import (
     SAMPLE_FPS,
-    Encoding,
     Recording,
     SegmentLibrary,
     draw_durations,
@@ -47,12 +51,10 @@ _MEMORY_MIB_PER_CORE = 2048
 # for, and that its replacement needs to boot and to load the models.
 _DIRTY_INPUT_FACTOR, _MACHINE_LIFETIME_S, _REPLACEMENT_S = 0.995, 6320, 96
 
-BareCosts = dict[Encoding, np.ndarray]
-
 
 def compute_work(inputs: list[Recording], *samples: BareCosts) -> np.ndarray:
-    """Return the core-seconds that the faster bare decoder needs for each valid input."""
-    costs = {key: np.mean([sample[key] for sample in samples], axis=0).min() for key in samples[0]}
+    """Return the core-seconds that a bare decoder needs for each valid input."""
+    costs = {key: np.mean([sample[key] for sample in samples]) for key in samples[0]}
     return np.array([r.duration_s * costs[r.encoding] * (not r.is_damaged) for r in inputs])
 
 
@@ -145,7 +147,12 @@ def main(
             library, durations_s, damaged_count, stored_gb * 1e9, bucket_uri, directory, rng
         )
         os.sched_setaffinity(0, worker_cores)
-        costs = measure_bare_costs(library, directory)
+        decoders = (decode_with_pyav, decode_with_headrace)
+        all_costs = {item: measure_bare_costs(library, directory, item) for item in decoders}
+        decode, costs = min(all_costs.items(), key=lambda item: compute_work(inputs, item[1]).sum())
+        report["bare_s"] = {
+            item.__name__: compute_work(inputs, all_costs[item]).sum() for item in decoders
+        }
         row_count = SAMPLE_FPS * sum(item.duration_s for item in inputs if not item.is_damaged)
         row_s = _MODEL_UTILIZATION * compute_work(inputs, costs).sum() / row_count / cpu_count
         job = ArchiveJob(inputs, library, bucket_uri, [worker] * worker_count, latency_ms, row_s)
@@ -154,10 +161,10 @@ def main(
         preemptions |= {"preempted": Preemption(preempt, interval_s)} if preempt else {}
         for name, preemption in preemptions.items():
             run = run_job(job, directory / name, preemption, rng)
-            earlier_costs, costs = costs, measure_bare_costs(library, directory)
+            earlier_costs, costs = costs, measure_bare_costs(library, directory, decode)
             work_s = compute_work(inputs, earlier_costs, costs)
             figures = summarize_run(job, run, work_s)
-            figures["bare_s"] = [compute_work(inputs, c).sum() for c in (earlier_costs, costs)]
+            figures["later_bare_s"] = compute_work(inputs, costs).sum()
             if preemption:
                 figures |= summarize_losses(job, run, work_s, efficiency)
             else:

@@ -3,8 +3,9 @@
 import io
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import av
@@ -22,6 +23,10 @@ from benchmarks.archive.recordings import (
 from benchmarks.video.brightness import FRAME_SIZE
 from benchmarks.video.references import tune_process
 from headrace.media.video import VideoDecoder
+
+Decoder = Callable[[bytes], Iterable[object]]
+# The core-seconds per second of video.
+BareCosts = dict[Encoding, float]
 
 _DURATION_S = SEGMENT_COUNT * SEGMENT_S
 
@@ -45,24 +50,23 @@ def decode_with_headrace(data: bytes) -> Iterable[object]:
     return VideoDecoder(SAMPLE_FPS, FRAME_SIZE)({"data": data})
 
 
-def measure_bare_costs(library: SegmentLibrary, directory: Path) -> dict[Encoding, np.ndarray]:
-    """Return the core-seconds per second of video, of the PyAV loop and of `VideoDecoder`."""
+def measure_bare_costs(library: SegmentLibrary, directory: Path, decode: Decoder) -> BareCosts:
     paths = [directory / f"{encoding.name}.mp4" for encoding in ENCODINGS]
     for encoding, path in zip(ENCODINGS, paths, strict=True):
         library.write_recording(Recording("", encoding, 0, _DURATION_S), path)
     core_count = len(os.sched_getaffinity(0))
     with ProcessPoolExecutor(core_count, initializer=tune_process) as pool:
-        costs = np.mean(list(pool.map(_time_decoders, [paths] * core_count)), axis=0)
+        costs = np.mean(
+            list(pool.map(partial(_time_decoder, decode), [paths] * core_count)), axis=0
+        )
     return dict(zip(ENCODINGS, costs / _DURATION_S, strict=True))
 
 
-def _time_decoders(paths: list[Path]) -> list[list[float]]:
-    def time_decoder(decode, data: bytes) -> float:
-        start_time = time.thread_time()
-        frame_count = sum(1 for _ in decode(data))
-        if frame_count != _DURATION_S * SAMPLE_FPS:
-            raise AssertionError(f"{decode.__name__} gave {frame_count} frames")
-        return time.thread_time() - start_time
-
-    decoders = (decode_with_pyav, decode_with_headrace)
-    return [[time_decoder(decode, path.read_bytes()) for decode in decoders] for path in paths]
+def _time_decoder(decode: Decoder, paths: list[Path]) -> list[float]:
+    times_s = []
+    for path in paths:
+        data, start_time = path.read_bytes(), time.thread_time()
+        if (frame_count := sum(1 for _ in decode(data))) != _DURATION_S * SAMPLE_FPS:
+            raise AssertionError(f"{decode.__name__} gave {frame_count} frames of {path.name}")
+        times_s.append(time.thread_time() - start_time)
+    return times_s
