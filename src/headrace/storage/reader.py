@@ -21,6 +21,10 @@ _PREFETCH_RUN_BYTES = 4 * _MAXIMUM_READAHEAD_BYTES
 # `iterate_ranges` reads a remote object in blocks of at most this size, and this many at a time.
 _BLOCK_BYTES = 8 * MIB
 _CONCURRENT_BLOCK_COUNT = 3
+# The caller waits for the first blocks, so they hold this many bytes and then double.
+_FIRST_BLOCK_BYTES = 2 * MIB
+# A longer gap between two ranges costs more than a further request.
+_MAXIMUM_GAP_BYTES = MIB
 
 
 class ObjectVersion(Protocol):
@@ -45,8 +49,10 @@ def open_version(version: ObjectVersion, offset: int = 0) -> BinaryIO:
 
 def duplicate_file(file: BinaryIO) -> BinaryIO:
     """Return a reader of the same version as an object file, with its own offset and readahead."""
-    version = cast(_RangeReader, cast(_ObjectReader, file).raw).version
-    return cast(BinaryIO, _ObjectReader(_RangeReader(version, 0, owner=file)))
+    original = _get_range_reader(file)
+    duplicate = _RangeReader(original.version, 0, owner=file)
+    duplicate.pinned_ranges = original.pinned_ranges
+    return cast(BinaryIO, _ObjectReader(duplicate))
 
 
 def is_object_file(file: object) -> bool:
@@ -54,36 +60,45 @@ def is_object_file(file: object) -> bool:
     return isinstance(file, _ObjectReader)
 
 
+def is_remote_file(file: BinaryIO) -> bool:
+    """Return whether `file` is an object file for which each read costs a request."""
+    return is_object_file(file) and not file.name.startswith("/")
+
+
+def pin_range(file: BinaryIO, offset: int, size_bytes: int) -> None:
+    """Keep a range of an object file in memory, for its duplicates too, but not in a pickle."""
+    reader = _get_range_reader(file)
+    size_bytes = min(size_bytes, reader.version.size_bytes - offset)
+    if len(reader.get_pinned_view(offset)) < size_bytes:
+        reader.pinned_ranges.insert(0, (offset, reader.read_range(offset, size_bytes)))
+
+
 def read_without_readahead(file: BinaryIO, offset: int, size_bytes: int) -> bytes:
     """Return up to `size_bytes` bytes from `offset`. The position of `file` may change."""
     if not isinstance(file, _ObjectReader):
         file.seek(offset)
         return file.read(size_bytes)
-    version = cast(_RangeReader, file.raw).version
-    size_bytes = min(size_bytes, version.size_bytes - offset)
-    return version.read_range(offset, size_bytes) if size_bytes > 0 else b""
+    return _get_range_reader(file).read_range(offset, size_bytes)
 
 
 def iterate_ranges(file: BinaryIO, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
     """Yield `read_without_readahead` for each offset and size.
 
-    Ascending ranges of a remote object share their requests, which include the bytes between them.
+    Ascending ranges of a remote object share their requests, which include short gaps between
+    them. Later requests are sent while the caller works on the earlier ranges.
     """
-    if not isinstance(file, _ObjectReader) or file.name.startswith("/"):
+    if not is_remote_file(file):
         yield from (read_without_readahead(file, *byte_range) for byte_range in ranges)
         return
-    reader = cast(_RangeReader, file.raw)
+    reader = _get_range_reader(file)
     blocks = _group_ranges(ranges)
     prefetch_count = _CONCURRENT_BLOCK_COUNT - 1 if reader.version.can_prefetch else 0
     prefetches: deque[tuple[_Block, Future[bytes]]] = deque()
     block, request = next(blocks, None), None
     while block:
-        reader.set_buffer(0, b"")
         for later in islice(blocks, prefetch_count - len(prefetches)):
-            prefetches.append((later, start_call(read_without_readahead, file, *later.extent)))
-        data = request.result() if request else read_without_readahead(file, *block.extent)
-        # A file of one block need not be requested again.
-        reader.set_buffer(block.offset, data)
+            prefetches.append((later, start_call(reader.read_range, *later.extent)))
+        data = request.result() if request else reader.read_range(*block.extent)
         for offset, size_bytes in block.ranges:
             yield data[offset - block.offset : offset - block.offset + size_bytes]
         del data
@@ -100,15 +115,22 @@ class _Block(NamedTuple):
 
 
 def _group_ranges(ranges: Iterable[tuple[int, int]]) -> Iterator[_Block]:
-    block = None
+    block, stop_offset, max_bytes = None, 0, min(_FIRST_BLOCK_BYTES, _BLOCK_BYTES)
     for offset, size_bytes in ranges:
-        if block and not block.offset <= offset <= block.offset + _BLOCK_BYTES - size_bytes:
+        if block and not block.offset <= offset <= stop_offset + _MAXIMUM_GAP_BYTES:
             yield block
             block = None
-        block = block or _Block(offset, [])
+        elif block and offset + size_bytes > block.offset + max_bytes:
+            yield block
+            block, max_bytes = None, min(2 * max_bytes, _BLOCK_BYTES)
+        block, stop_offset = block or _Block(offset, []), offset + size_bytes
         block.ranges.append((offset, size_bytes))
     if block:
         yield block
+
+
+def _get_range_reader(file: BinaryIO) -> "_RangeReader":
+    return cast(_RangeReader, cast(_ObjectReader, file).raw)
 
 
 class _RangeReader(io.RawIOBase):
@@ -125,6 +147,8 @@ class _RangeReader(io.RawIOBase):
         self._buffer_offset = self._run_offset = 0
         # The range that follows the buffer.
         self._prefetch: Future[bytes] | None = None
+        # The offset and the content of each range from `pin_range`.
+        self.pinned_ranges: list[tuple[int, bytes]] = []
 
     def readable(self) -> bool:
         return True
@@ -151,15 +175,27 @@ class _RangeReader(io.RawIOBase):
         return output.getvalue()
 
     def close(self) -> None:
-        self._buffer, self._prefetch = memoryview(b""), None
+        self._buffer, self._prefetch, self.pinned_ranges = memoryview(b""), None, []
         if self._owner is None:
             self.version.close()
         super().close()
 
-    def set_buffer(self, offset: int, data: bytes) -> None:
-        """Serve later reads from `data`, which is the content at `offset`."""
-        self._buffer, self._buffer_offset, self._prefetch = memoryview(data), offset, None
-        self._run_offset = offset + len(data)
+    def get_pinned_view(self, offset: int) -> memoryview:
+        """Return the most bytes from `offset` on that one pinned range has."""
+        views = (
+            memoryview(data)[offset - start :]
+            for start, data in self.pinned_ranges
+            if start <= offset
+        )
+        return max(views, key=len, default=memoryview(b""))
+
+    def read_range(self, offset: int, size_bytes: int) -> bytes:
+        """Return up to `size_bytes` bytes, and request only those after a pinned range."""
+        size_bytes = max(0, min(size_bytes, self.version.size_bytes - offset))
+        head = bytes(self.get_pinned_view(offset)[:size_bytes]) if self.pinned_ranges else b""
+        if len(head) == size_bytes:
+            return head
+        return head + self.version.read_range(offset + len(head), size_bytes - len(head))
 
     def _read_view(self, size_bytes: int) -> memoryview:
         if self._offset >= self.version.size_bytes:
@@ -177,19 +213,18 @@ class _RangeReader(io.RawIOBase):
         if not 0 <= self._offset - end_offset <= _MAXIMUM_SKIP_BYTES:
             self._run_offset, prefetch = self._offset, None
         run_bytes = self._offset - self._run_offset
-        if prefetch is None:
+        if pinned_view := self.get_pinned_view(self._offset):
+            self._buffer = pinned_view
+        elif prefetch is None:
             range_bytes = max(size_bytes, run_bytes // 2, _MINIMUM_READAHEAD_BYTES)
-            self._buffer = memoryview(self._read_range(self._offset, range_bytes))
+            range_bytes = min(range_bytes, _MAXIMUM_READAHEAD_BYTES)
+            self._buffer = memoryview(self.read_range(self._offset, range_bytes))
         else:
             self._buffer, self._buffer_offset = memoryview(prefetch.result()), end_offset
         end_offset = self._buffer_offset + len(self._buffer)
         is_long_run = run_bytes >= _PREFETCH_RUN_BYTES
         if self.version.can_prefetch and is_long_run and end_offset < self.version.size_bytes:
-            self._prefetch = start_call(self._read_range, end_offset, _MAXIMUM_READAHEAD_BYTES)
-
-    def _read_range(self, offset: int, size_bytes: int) -> bytes:
-        size_bytes = min(size_bytes, self.version.size_bytes - offset, _MAXIMUM_READAHEAD_BYTES)
-        return self.version.read_range(offset, size_bytes)
+            self._prefetch = start_call(self.read_range, end_offset, _MAXIMUM_READAHEAD_BYTES)
 
 
 class _ObjectReader(io.BufferedReader):

@@ -2,8 +2,13 @@
 
 import io
 import itertools
+from collections.abc import Iterable
+from contextlib import suppress
+from operator import attrgetter
 from typing import Any, BinaryIO, NamedTuple
 
+import av
+import av.logging
 import numpy as np
 from numpy.typing import NDArray
 
@@ -12,17 +17,12 @@ from headrace.media.container.files import preserve_offset
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream
 from headrace.media.container.timestamps import MAX_REORDER_DEPTH, StreamClock
-from headrace.media.validation.bitstream import (
-    MPEG_CODECS,
-    PACKET_HEAD_BYTES,
-    PARSED_CODECS,
-    HeaderParser,
-)
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import iterate_boxes, read_at
 from headrace.media.validation.order_counts import OrderCount
 from headrace.media.validation.parameter_sets import ParameterTracker
-from headrace.storage.reader import iterate_ranges
+
+_Entry = tuple[int, int, int, bool, bool]
 
 
 class PacketTable(NamedTuple):
@@ -33,31 +33,49 @@ class PacketTable(NamedTuple):
         order_counts: The counters of the H.264 or HEVC keyframes that may affect the segment,
             by index. After a join of open GOPs, which timestamps need not show, FFmpeg may drop
             frames.
-        is_scanned: The table comes from the packets, which needs no `inspect_packets`.
+        is_scanned: The table comes from the packets, which have been inspected. Otherwise it
+            comes from the index of an MP4 file, and has no `order_counts`.
     """
 
     pts: NDArray[np.int64]
     offsets: NDArray[np.int64]
+    sizes: NDArray[np.int64]
     is_keyframe: NDArray[np.bool_]
     is_discarded: NDArray[np.bool_]
     order_counts: dict[int, OrderCount]
     is_scanned: bool = False
 
+    def select_packets(self, indices: NDArray[np.int64]) -> "PacketTable":
+        """Return a table of only those packets, without `order_counts`."""
+        return PacketTable(
+            self.pts[indices],
+            self.offsets[indices],
+            self.sizes[indices],
+            self.is_keyframe[indices],
+            self.is_discarded[indices],
+            {},
+            self.is_scanned,
+        )
+
 
 def read_mp4_table(source: OpenStream) -> PacketTable | None:
-    """Return the table from the index of an MP4 file. `inspect_packets` adds `order_counts`."""
+    """Return the table from the index of an MP4 file, without reading a packet."""
     stream, file = source.stream, source.file
     if source.format_name != "mov" or not 0 < stream.frames == len(stream.index_entries):
         return None
-    entries = [(e.timestamp, e.pos, e.is_keyframe, e.is_discard) for e in stream.index_entries]
-    table = _build_table(entries, {})
+    entries = stream.index_entries
+    get_fields = attrgetter("timestamp", "pos", "size", "is_keyframe", "is_discard")
+    table = _build_table(map(get_fields, entries), {})
+    # An edit list can reorder the entries, which the composition offsets do not follow.
+    if (np.diff(table.offsets) <= 0).any() or table.sizes.min() <= 0:
+        return None
     with preserve_offset(file):
         boxes = _find_sample_boxes(file, stream.index)
         # Each sample description is a codec record, and only demuxing shows where it changes.
         if b"stsd" not in boxes or read_at(file, boxes[b"stsd"][0] + 4, 4) != (1).to_bytes(4):
             return None
         delays = _read_composition_offsets(file, boxes.get(b"ctts"), len(entries))
-    is_complete = table.offsets[-1] + stream.index_entries[-1].size <= (source.container.size or 0)
+    is_complete = table.offsets[-1] + table.sizes[-1] <= (source.container.size or 0)
     if delays is None or not is_complete or not source.has_declared_size:
         return None
     pts = table.pts + delays
@@ -66,42 +84,20 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
     return table._replace(pts=pts - pts[~table.is_discarded].min() + stream.start_time)
 
 
-def inspect_packets(source: OpenStream, table: PacketTable, end_s: float) -> bool:
-    """Read the packets of an MP4 file up to `end_s`, and add their `order_counts` to `table`.
-
-    Returns:
-        False if a keyframe depends on the parameter sets of earlier packets.
-    """
-    decoder, entries = source.stream.cctx, source.stream.index_entries
-    if decoder.name not in PARSED_CODECS:
-        return True
-    parameters, parser, clock = (
-        ParameterTracker(decoder),
-        HeaderParser(decoder),
-        StreamClock(source),
-    )
-    keyframes = np.flatnonzero(table.is_keyframe).tolist()
-    late_indices = (i for i in keyframes if clock.convert_timestamp(int(table.pts[i])) > end_s)
-    # The other codecs have parameters only in keyframes.
-    is_read = table.is_keyframe | (decoder.name in MPEG_CODECS)
-    indices = np.flatnonzero(is_read[: next(late_indices, len(entries)) + 1]).tolist()
-    read_entries = map(entries.__getitem__, indices)
-    ranges = ((entry.pos, min(entry.size, PACKET_HEAD_BYTES)) for entry in read_entries)
-    with preserve_offset(source.file):
-        for index, head in zip(indices, iterate_ranges(source.file, ranges), strict=True):
-            headers, is_keyframe = parser.parse_headers(head), bool(table.is_keyframe[index])
-            parameters.inspect_headers(headers, is_keyframe)
-            if not parameters.has_independent_keyframes:
-                return False
-            if is_keyframe and (order_count := parameters.parse_order_count(headers)):
-                table.order_counts[index] = order_count
-    return True
+def matches_first_packet(source: OpenStream, table: PacketTable) -> bool:
+    """Demux one packet, and return whether it is only the bytes and the timestamp in `table`."""
+    with av.logging.Capture(), suppress(av.FFmpegError):
+        packet = next(source.container.demux(source.stream))
+        is_plain = not (packet.is_corrupt or list(packet.iter_sidedata()))
+        entry = (int(table.offsets[0]), int(table.sizes[0]), int(table.pts[0]))
+        return is_plain and (packet.pos, packet.size, packet.pts) == entry
+    return False
 
 
 def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
     """Demux the stream at least to `end_s`. Return None if no packet can be skipped."""
     clock, reader = StreamClock(source), StreamDecoder(source, DamageLog(is_tolerated=False))
-    entries: list[tuple[int, int, bool, bool]] = []
+    entries: list[_Entry] = []
     order_counts: dict[int, OrderCount] = {}
     parameters = ParameterTracker(source.stream.cctx)
     late_count = 0
@@ -114,7 +110,9 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
             is_counted = packet.is_keyframe and late_count <= MAX_REORDER_DEPTH
             if is_counted and (order_count := parameters.parse_order_count(headers)):
                 order_counts[len(entries)] = order_count
-            entries.append((packet.pts, packet.pos or 0, packet.is_keyframe, packet.is_discard))
+            entries.append(
+                (packet.pts, packet.pos or 0, packet.size, packet.is_keyframe, packet.is_discard)
+            )
             is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
             late_count = late_count + 1 if is_late else 0
             # The leading pictures of the last counted keyframe must be in the table too.
@@ -125,12 +123,10 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
     return _build_table(entries, order_counts)._replace(is_scanned=True) if entries else None
 
 
-def _build_table(
-    entries: list[tuple[int, int, bool, bool]], order_counts: dict[int, OrderCount]
-) -> PacketTable:
+def _build_table(entries: Iterable[_Entry], order_counts: dict[int, OrderCount]) -> PacketTable:
     values = np.fromiter(itertools.chain.from_iterable(entries), np.int64)
-    pts, offsets, is_keyframe, is_discarded = values.reshape(len(entries), -1).T
-    return PacketTable(pts, offsets, is_keyframe > 0, is_discarded > 0, order_counts)
+    pts, offsets, sizes, is_keyframe, is_discarded = values.reshape(-1, 5).T
+    return PacketTable(pts, offsets, sizes, is_keyframe > 0, is_discarded > 0, order_counts)
 
 
 def _find_sample_boxes(file: BinaryIO, track_index: int) -> dict[bytes, tuple[int, int]]:

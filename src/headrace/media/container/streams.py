@@ -93,9 +93,12 @@ class OpenStream:
 
 @contextmanager
 def open_stream(
-    file: BinaryIO, kind: Literal["video", "audio"], damage: DamageLog
+    file: BinaryIO, kind: Literal["video", "audio"], damage: DamageLog, is_header: bool = False
 ) -> Iterator[OpenStream]:
-    """Open the main `kind` stream of `file`. FFmpeg errors in the block become `MediaError`."""
+    """Open the main `kind` stream of `file`. FFmpeg errors in the block become `MediaError`.
+
+    With `is_header`, `file` is an MP4 header whose packets the caller reads from elsewhere.
+    """
     excess_bytes = _measure_excess(file, damage)
     head = read_at(file, 0, 8)
     # The index of an MP4 file says all that FFmpeg would learn by decoding the first frames.
@@ -113,7 +116,7 @@ def open_stream(
             container = _open_container(file, options)
         if is_indexed:
             open_log.clear()  # It names the decoders that were not allowed.
-            if not all(stream.frames for stream in container.streams.video):
+            if not (is_header or all(stream.frames for stream in container.streams.video)):
                 # The header of a fragmented file has no samples that show the decoder's delay.
                 container.close()
                 with av.logging.Capture() as open_log:

@@ -7,6 +7,8 @@ from typing import NamedTuple
 
 from headrace.media.validation.bitstream import H264_IDR_SLICE, BitReader, PacketHeaders
 
+ORDER_COUNT_CODECS = ("h264", "hevc")
+
 _H264_HIGH_PROFILES = (44, 83, 86, 100, 110, 118, 122, 128, 134, 135, 138, 139, 244)
 _HEVC_IDR_SLICES, _HEVC_CRA_SLICE = (19, 20), 21
 _HEVC_PROFILE_BITS, _HEVC_LEVEL_BITS = 88, 8

@@ -6,8 +6,8 @@ from typing import Any
 
 import av
 
-from headrace.media.validation.bitstream import HeaderParser, PacketHeaders
-from headrace.media.validation.order_counts import OrderCount, parse_order_count
+from headrace.media.validation.bitstream import HeaderParser, PacketData, PacketHeaders
+from headrace.media.validation.order_counts import ORDER_COUNT_CODECS, OrderCount, parse_order_count
 
 
 class ParameterTracker:
@@ -31,12 +31,11 @@ class ParameterTracker:
         if packet.has_sidedata("new_extradata"):
             record = bytes(packet.get_sidedata("new_extradata"))
             self.has_independent_keyframes &= record == self._codec_record
-        headers = self._parser.parse_headers(memoryview(packet))
-        self.inspect_headers(headers, packet.is_keyframe)
-        return headers
+        return self.inspect_data(memoryview(packet), packet.is_keyframe)
 
-    def inspect_headers(self, headers: PacketHeaders, is_keyframe: bool) -> None:
-        """Record the next packet, which has `headers`."""
+    def inspect_data(self, data: PacketData, is_keyframe: bool) -> PacketHeaders:
+        """Record the next packet, which starts with `data`."""
+        headers = self._parser.parse_headers(data)
         # Every plan decodes the first packet, whose sets replace those of the codec record.
         first_headers = self._first_headers = self._first_headers or headers
         if (units := headers.sequence_parameters) and first_headers.sequence_parameters:
@@ -49,10 +48,11 @@ class ParameterTracker:
                 self._changed_ids.add(set_id)
         if is_keyframe and not self._changed_ids <= headers.picture_parameters.keys():
             self.has_independent_keyframes = False
+        return headers
 
     def parse_order_count(self, headers: PacketHeaders) -> OrderCount | None:
         """Return the counter of the last inspected keyframe, if the codec has one."""
-        if self._codec_name not in ("h264", "hevc"):
+        if self._codec_name not in ORDER_COUNT_CODECS:
             return None
         all_sets = [self._record_headers, self._first_headers or headers, headers]
         sets = headers._replace(

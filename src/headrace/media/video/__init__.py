@@ -6,6 +6,7 @@ from dataclasses import KW_ONLY, dataclass
 from numbers import Integral, Real
 from typing import TYPE_CHECKING, BinaryIO
 
+from headrace.batch.splits import RowSplit
 from headrace.errors import ConfigurationError, MediaError
 from headrace.media.rows import (
     Crop,
@@ -21,8 +22,7 @@ from headrace.media.video.selection import FrameSelection
 from headrace.storage.reader import is_object_file
 
 if TYPE_CHECKING:
-    from headrace.media.video.plan import DecodingPlan
-    from headrace.media.video.sampling import VideoSampler
+    from headrace.media.video.sampling import PartPlan, VideoSampler
 
 
 @dataclass(frozen=True)
@@ -30,7 +30,12 @@ class VideoPart:
     """The "data" of a row that stands for some of the frames of a long recording."""
 
     file: BinaryIO
-    plan: "DecodingPlan"
+    plan: "PartPlan"
+
+    def slice_units(self, start: int, stop: int) -> "VideoPart":
+        return VideoPart(
+            self.file, self.plan._replace(decoding=self.plan.decoding.slice_units(start, stop))
+        )
 
 
 @dataclass(eq=False)
@@ -87,18 +92,34 @@ class VideoDecoder(Decoder):
         if isinstance(part := row.get("data"), VideoPart):
             row, plan = {**row, "data": part.file}, part.plan
         sampler, columns = self._build_sampler(row)
+        frames = sampler.decode_part(plan) if plan else sampler.decode_frames()
         return sampler.damage.mark_rows(
             {**columns, "frame": pixels, "frame_index": frame_index, "timestamp_s": timestamp_s}
-            for frame_index, timestamp_s, _, pixels in sampler.decode_frames(plan)
+            for frame_index, timestamp_s, _, pixels in frames
+        )
+
+    def plan_split(self, row: Row) -> RowSplit | None:
+        """Return how `row` can be decoded in parts, if it can. A part is divided without I/O."""
+        part = row.get("data")
+        # With `tolerate_damage`, a part could not know whether an earlier one is damaged.
+        if is_object_file(part) and not self.tolerate_damage:
+            whole = self._build_sampler(row)[0].plan_recording()
+            part = whole and VideoPart(row["data"], whole)
+        if not isinstance(part, VideoPart) or not (units := part.plan.decoding.units):
+            return None
+        return RowSplit(
+            [part.plan.estimate_cost(unit) for unit in units],
+            [len(unit.list_selected_frames()) for unit in units],
+            lambda start, stop: {**row, "data": part.slice_units(start, stop)},
         )
 
     def split_row(self, row: Row) -> list[Row] | None:
         """Return small rows that together give the output of `row`, if it is a long recording."""
-        # A part could not know whether an earlier one is damaged.
-        if self.tolerate_damage or not is_object_file(row.get("data")):
+        if isinstance(row.get("data"), VideoPart) or not (split := self.plan_split(row)):
             return None
-        plans = self._build_sampler(row)[0].split_video()
-        return [{**row, "data": VideoPart(row["data"], plan)} for plan in plans] or None
+        count = min(len(split.costs_s), math.ceil(sum(split.costs_s) / 3))
+        bounds = [len(split.costs_s) * index // count for index in range(count + 1)]
+        return [split.build_part(*bounds[index : index + 2]) for index in range(count)]
 
     def _build_sampler(self, row: Row) -> tuple["VideoSampler", Row]:
         from headrace.media.video.sampling import VideoSampler

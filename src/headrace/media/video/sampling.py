@@ -8,26 +8,51 @@ import contextlib
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 import av
 
-from headrace.media.container.packet_table import inspect_packets, read_mp4_table, scan_packets
+from headrace.batch.splits import SplitMismatchError
+from headrace.media.container.mp4_header import TrackHeader, build_track_header, pin_header
+from headrace.media.container.packet_table import matches_first_packet, read_mp4_table, scan_packets
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream, open_stream
-from headrace.media.container.timestamps import StreamClock
+from headrace.media.container.timestamps import MAX_REORDER_DEPTH, StreamClock
 from headrace.media.rows import Crop, Size
 from headrace.media.validation.damage import DamageLog
+from headrace.media.validation.order_counts import ORDER_COUNT_CODECS
+from headrace.media.video.frame_index import FrameIndex
 from headrace.media.video.frames import FrameConverter
-from headrace.media.video.plan import DecodingPlan, FrameIndex
+from headrace.media.video.packet_readers import (
+    Packets,
+    can_seek,
+    demux_packets,
+    inspect_packets,
+    read_packets,
+)
+from headrace.media.video.plan import DecodingPlan, PacketRun, PlanMismatchError
 from headrace.media.video.selection import Frame, FrameSelection
-from headrace.media.video.skipping import PlanDecoder, PlanMismatchError, can_seek, can_skip_packets
+from headrace.media.video.skipping import PlanDecoder, can_skip_packets
 
-# Each part reads the index and the first frame again, which a short video does not repay.
-_MIN_SPLIT_DURATION_S = 60
-# About 200 frames of 720p, which take ten times as long as opening a long file.
-_PART_PIXELS = 200_000_000
-_MAX_PART_COUNT = 256
+# A full decode outputs a frame after its B-frames and the reorder delay. A join of open GOPs
+# before that point can drop the frame.
+_LOOKAHEAD_PACKET_COUNT = 3 * MAX_REORDER_DEPTH
+# The CPU time of H.264 on a server core. It sizes the parts, so it must not depend on the machine.
+_DECODED_PIXEL_S, _CONVERTED_PIXEL_S, _PACKET_S = 1.5e-9, 1e-9, 3e-5
+
+
+class PartPlan(NamedTuple):
+    """The work of a recording, or of a part of it. Without a `header`, it opens the file itself."""
+
+    decoding: DecodingPlan
+    header: TrackHeader | None
+    pixel_count: int
+
+    def estimate_cost(self, unit: PacketRun) -> float:
+        """Return the CPU seconds that `unit` takes."""
+        packet_s = _PACKET_S + self.pixel_count * _DECODED_PIXEL_S
+        conversion_s = len(unit.frames) * self.pixel_count * _CONVERTED_PIXEL_S
+        return (unit.stop - unit.start) * packet_s + conversion_s
 
 
 @dataclass(frozen=True)
@@ -41,81 +66,97 @@ class VideoSampler:
     damage: DamageLog
     trust_index: bool
 
-    def decode_frames(self, plan: DecodingPlan | None = None) -> Iterator[Frame]:
-        """Yield all selected frames, or those of `plan`, which comes from `split_video`."""
-        is_part, next_index = plan is not None, 0
-        if is_part or self.selection != FrameSelection():
+    def decode_frames(self) -> Iterator[Frame]:
+        """Yield all selected frames."""
+        pin_header(self.file)
+        plan, next_index = None, 0
+        if self.selection != FrameSelection():
             with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
-                source = self._open_stream(stack)
-                if not plan:
-                    source, index = self._build_index(source, stack)
-                    self._check_packets(source, index)
-                    plan = index.build_plan(index.select_frames(self.selection))
-                for frame in self._decode_plan(source, plan):
+                source, plan = self._build_plan(self._open_stream(stack), stack)
+                for frame in self._decode_plan(source, plan, self._read_whole_file(source, plan)):
                     next_index = frame.frame_index + 1
                     yield frame
                 return
         # Frames that were already yielded fix the spacing of `frame_count`.
-        if plan and (is_part or (next_index and self.selection.frame_count)):
-            yield from self._decode_fully(set(plan.selected_indices), next_index)
+        if plan and next_index and self.selection.frame_count:
+            frames = (frame for unit in plan.units for frame in unit.list_selected_frames())
+            yield from self._decode_fully({frame.frame_index for frame in frames}, next_index)
         else:
             yield from self._decode_fully(self._find_counted_indices(), next_index)
 
-    def split_video(self) -> list[DecodingPlan]:
-        """Return plans that together give the selected frames in order, or none."""
-        start_s, end_s = max(0, self.selection.start_s), self.selection.end_s
-        if end_s - start_s < _MIN_SPLIT_DURATION_S:
-            return []
+    def plan_recording(self) -> PartPlan | None:
+        """Return a plan that can be sliced, if any. Of an MP4 file, only the header is read."""
+        pin_header(self.file)
         with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
-            source = self._open_stream(stack)
-            duration_s = (source.container.duration or math.inf) / av.time_base
-            if not can_seek(source) or duration_s - start_s < _MIN_SPLIT_DURATION_S:
-                return []
-            source, index = self._build_index(source, stack)
-            frame_pixels = max(1, source.stream.cctx.width * source.stream.cctx.height)
-            frames = index.select_frames(self.selection)
-            parts = index.split_frames(frames, _PART_PIXELS / frame_pixels, _MAX_PART_COUNT)
-            if len(parts) > 1:
-                # A part has no way to withdraw the rows of later ones, so none checks its own.
-                self._check_packets(source, index)
-                # Otherwise many parts could find a mismatch, and decode the file from its start.
-                for _ in self._decode_plan(source, index.build_plan(frames[-1:])):
-                    pass
-                return [index.build_plan(part) for part in parts]
-        return []
+            if can_seek(source := self._open_stream(stack)):
+                source, plan = self._build_plan(source, stack)
+                header = None if plan.table.is_scanned else build_track_header(source)
+                return PartPlan(plan, header, source.stream.cctx.width * source.stream.cctx.height)
+        return None
+
+    def decode_part(self, part: PartPlan) -> Iterator[Frame]:
+        """Yield the frames of `part`, which are right unless some part raises an exception."""
+        with contextlib.ExitStack() as stack:
+            if part.header:
+                source = stack.enter_context(part.header.open_stream())
+            else:
+                pin_header(self.file)
+                source = self._open_stream(stack)
+            if part.decoding.table.is_scanned:
+                packets = demux_packets(source, part.decoding)
+            else:
+                packets = read_packets(
+                    self.file, source.stream.cctx, part.decoding, self.trust_index
+                )
+            try:
+                yield from self._decode_plan(source, part.decoding, packets)
+            except PlanMismatchError as error:
+                raise SplitMismatchError(str(error)) from error
 
     def _open_stream(self, stack: contextlib.ExitStack) -> OpenStream:
         return stack.enter_context(open_stream(self.file, "video", self.damage))
 
-    def _build_index(
+    def _build_plan(
         self, source: OpenStream, stack: contextlib.ExitStack
-    ) -> tuple[OpenStream, FrameIndex]:
-        """Return the stream, at its start, and its index, or raise `PlanMismatchError`."""
+    ) -> tuple[OpenStream, DecodingPlan]:
+        """Return the stream, ready for the plan, and the plan, or raise `PlanMismatchError`."""
         if not can_skip_packets(source) or self.damage.is_damaged:
             raise PlanMismatchError("the format allows no plan")
         table = read_mp4_table(source) or scan_packets(source, self.selection.end_s)
         index = table and FrameIndex(table, StreamClock(source), source.has_declared_size)
         if not index or not index.has_ordered_timestamps():
             raise PlanMismatchError("the packets do not predict the frames")
-        if index.table.is_scanned:
+        is_scanned = index.table.is_scanned
+        if not (is_scanned or matches_first_packet(source, index.table)):
+            raise PlanMismatchError("the demuxer does not give the packets in the index")
+        # `read_packets` compares the picture order counts instead.
+        has_counts = source.stream.cctx.name in ORDER_COUNT_CODECS and not self.trust_index
+        if (is_scanned or not has_counts) and not index.is_continuous():
+            raise PlanMismatchError("the packets after a join give no frames")
+        if is_scanned:
             stack.close()
             source = self._open_stream(stack)
-        return source, index
+        return source, index.build_plan(self.selection)
 
-    def _check_packets(self, source: OpenStream, index: FrameIndex) -> None:
-        """Raise `PlanMismatchError` unless every keyframe gives the frames of a full decode."""
-        table, end_s = index.table, self.selection.end_s
-        if not (table.is_scanned or self.trust_index or inspect_packets(source, table, end_s)):
-            raise PlanMismatchError("a keyframe depends on earlier parameter sets")
-        if not index.is_continuous():
-            raise PlanMismatchError("the packets after a join give no frames")
+    def _read_whole_file(self, source: OpenStream, plan: DecodingPlan) -> Packets:
+        """Unlike those of a part, these frames cannot be withdrawn, so inspection runs ahead."""
+        if plan.table.is_scanned:
+            return demux_packets(source, plan)
+        decoder = source.stream.cctx
+        # The frames that `frame_count` selects depend on all packets.
+        if self.selection.frame_count and not self.trust_index:
+            inspect_packets(self.file, decoder, plan)
+            return read_packets(self.file, decoder, plan, trust_index=True)
+        lookahead_count = _LOOKAHEAD_PACKET_COUNT if plan.is_reordered else 0
+        return read_packets(self.file, decoder, plan, self.trust_index, lookahead_count)
 
-    def _decode_plan(self, source: OpenStream, plan: DecodingPlan) -> Iterator[Frame]:
+    def _decode_plan(
+        self, source: OpenStream, plan: DecodingPlan, packets: Packets
+    ) -> Iterator[Frame]:
         converter = FrameConverter(source.stream, self.size, self.crop)
-        selected_indices = set(plan.selected_indices)
-        for run, picture in PlanDecoder(source, plan).decode_pictures():
+        for run, picture in PlanDecoder(source, plan, packets).decode_pictures():
             converter.track_geometry(picture)
-            if (frame := run.frames.get(picture.pts)) and frame.frame_index in selected_indices:
+            if frame := run.frames.get(picture.pts):
                 if self.selection.keyframes_only and not picture.key_frame:
                     raise PlanMismatchError("only the container marks the frame as a keyframe")
                 yield frame._replace(picture=converter.convert_picture(picture))

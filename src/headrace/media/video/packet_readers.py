@@ -1,0 +1,125 @@
+"""The packets of a plan: from FFmpeg's demuxer, or from the offsets in the index of an MP4 file."""
+
+from collections import deque
+from collections.abc import Iterator
+from typing import Any, BinaryIO
+
+import av
+import av.logging
+import numpy as np
+from numpy.typing import NDArray
+
+from headrace.media.container.demuxing import demux_stream
+from headrace.media.container.streams import OpenStream
+from headrace.media.validation.bitstream import MPEG_CODECS, PACKET_HEAD_BYTES, PARSED_CODECS
+from headrace.media.validation.order_counts import OrderCount
+from headrace.media.validation.parameter_sets import ParameterTracker
+from headrace.media.video.plan import DecodingPlan, PlanMismatchError
+from headrace.storage.reader import iterate_ranges
+from headrace.units import MIB
+
+# The packets of the merged runs of a plan. The iterator ends once all its checks have passed.
+Packets = Iterator["av.Packet[Any]"]
+
+_SEEKABLE_FORMATS = ("matroska", "mov")
+_MIN_SEEK_BYTES = MIB
+
+
+def can_seek(source: OpenStream) -> bool:
+    """Return whether the demuxer gives the same packets after a seek as it does in sequence."""
+    return source.format_name in _SEEKABLE_FORMATS
+
+
+def demux_packets(source: OpenStream, plan: DecodingPlan) -> Packets:
+    """Read a stream whose demuxer is at the start, and whose packets a scan has inspected."""
+    packets, offset = demux_stream(source, _raise_mismatch), 0
+    for run in plan.merge_runs():
+        first_pts, *later_pts = plan.table.pts[run.start : run.stop].tolist()
+        if offset and plan.table.offsets[run.start] - offset > _MIN_SEEK_BYTES and can_seek(source):
+            source.container.seek(first_pts, stream=source.stream)
+            packets = demux_stream(source, _raise_mismatch)
+        while (packet := _demux_packet(packets)).pts != first_pts:
+            pass
+        yield packet
+        for pts in later_pts:
+            if (packet := _demux_packet(packets)).pts != pts:
+                raise PlanMismatchError(f"expected the timestamp {pts}, not {packet.pts}")
+            yield packet
+        offset = int(plan.table.offsets[run.start : run.stop].max()) or offset
+
+
+def read_packets(
+    file: BinaryIO, decoder: Any, plan: DecodingPlan, trust_index: bool, lookahead_count: int = 0
+) -> Packets:
+    """Read an MP4 file once: the packets to decode, and the heads of the others to inspect.
+
+    Args:
+        trust_index: Read only the packets to decode.
+        lookahead_count: How many later packets pass inspection before a packet is yielded.
+    """
+    is_decoded = np.zeros(len(plan.table.pts), bool)
+    for run in plan.merge_runs():
+        is_decoded[run.start : run.stop] = True
+    pending: deque[tuple[int, bytes]] = deque()
+    for index, data in _inspect_ranges(file, decoder, plan, is_decoded, trust_index):
+        if is_decoded[index]:
+            pending.append((index, data))
+        while pending and pending[0][0] + lookahead_count <= index:
+            yield _build_packet(plan, *pending.popleft())
+    yield from (_build_packet(plan, *item) for item in pending)
+
+
+def inspect_packets(file: BinaryIO, decoder: Any, plan: DecodingPlan) -> None:
+    """Make the checks of `read_packets` on the heads of the packets alone."""
+    is_decoded = np.zeros(len(plan.table.pts), bool)
+    deque(_inspect_ranges(file, decoder, plan, is_decoded, trust_index=False), maxlen=0)
+
+
+def _inspect_ranges(
+    file: BinaryIO,
+    decoder: Any,
+    plan: DecodingPlan,
+    is_decoded: NDArray[np.bool_],
+    trust_index: bool,
+) -> Iterator[tuple[int, bytes]]:
+    """Yield the index and the bytes of each packet that is read, once it has passed."""
+    table, is_inspected = plan.table, np.zeros_like(is_decoded)
+    is_inspected[plan.inspected_range.start : plan.inspected_range.stop] = True
+    is_inspected &= decoder.name in PARSED_CODECS and not trust_index
+    # The other codecs have parameters only in keyframes.
+    is_inspected &= table.is_keyframe | (decoder.name in MPEG_CODECS)
+    indices = np.flatnonzero(is_decoded | is_inspected)
+    sizes = np.where(is_decoded, table.sizes, np.minimum(table.sizes, PACKET_HEAD_BYTES))
+    ranges = zip(map(int, table.offsets[indices]), map(int, sizes[indices]), strict=True)
+    parameters = ParameterTracker(decoder)
+    previous: tuple[OrderCount, int] | None = None
+    for index, data in zip(map(int, indices), iterate_ranges(file, ranges), strict=True):
+        headers = parameters.inspect_data(data, is_keyframe := bool(table.is_keyframe[index]))
+        if not parameters.has_independent_keyframes:
+            raise PlanMismatchError("a keyframe depends on earlier parameter sets")
+        if is_keyframe and is_inspected[index] and (count := parameters.parse_order_count(headers)):
+            rank = plan.keyframe_ranks[int(table.pts[index])]
+            if previous and not count.continues_from(previous[0], rank - previous[1]):
+                raise PlanMismatchError("the packets after a join give no frames")
+            previous = count, rank
+        yield index, data
+
+
+def _build_packet(plan: DecodingPlan, index: int, data: bytes) -> "av.Packet[Any]":
+    # Unlike a packet that wraps `data`, this one has the padding that decoders may read.
+    packet: av.Packet[Any] = av.Packet(len(data))
+    packet.update(data)
+    packet.pts, packet.is_keyframe = int(plan.table.pts[index]), bool(plan.table.is_keyframe[index])
+    return packet
+
+
+def _demux_packet(packets: Packets) -> "av.Packet[Any]":
+    with av.logging.Capture():
+        packet = next(packets, None)
+    if packet is None or packet.is_corrupt:
+        raise PlanMismatchError("a packet is missing or incomplete")
+    return packet
+
+
+def _raise_mismatch(cause: str) -> None:
+    raise PlanMismatchError(cause)
