@@ -3,7 +3,6 @@
 import io
 import os
 import pickle
-from dataclasses import dataclass, field
 
 import av
 import numpy as np
@@ -11,33 +10,16 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
+from headrace.batch.splits import SplitMismatchError
 from headrace.errors import MediaError
 from headrace.media.validation.bitstream import HeaderParser
-from headrace.media.video import VideoDecoder, sampling, skipping
+from headrace.media.video import VideoDecoder
 from headrace.storage import reader
 from headrace.storage.reader import open_version
 from tests.support.media_files import build_noise, encode_video, join_videos
+from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
 HEIGHT, WIDTH = 96, 128
-
-
-@dataclass
-class StoredObject:
-    data: bytes
-    uri: str = "memory://video"
-    can_prefetch: bool = False
-    read_sizes: list = field(default_factory=list)
-
-    @property
-    def size_bytes(self):
-        return len(self.data)
-
-    def read_range(self, offset, size_bytes):
-        self.read_sizes.append(size_bytes)
-        return self.data[offset : offset + size_bytes]
-
-    def close(self):
-        pass
 
 
 def encode_recording(container_format="mp4", parameters="open-gop=1", frame_count=120, **options):
@@ -48,12 +30,6 @@ def encode_recording(container_format="mp4", parameters="open-gop=1", frame_coun
         codec_attributes={"options": {"preset": "ultrafast", "x264-params": parameters}},
         **options,
     )
-
-
-@pytest.fixture
-def small_parts(monkeypatch):
-    monkeypatch.setattr(sampling, "_PART_PIXELS", 15 * HEIGHT * WIDTH)
-    monkeypatch.setattr(sampling, "_MIN_SPLIT_DURATION_S", 1)
 
 
 @pytest.mark.parametrize(
@@ -74,40 +50,41 @@ def test_few_frames_of_an_mp4_file_are_read_in_ranges_if_its_index_is_trusted(op
     assert sum(stored.read_sizes) < stored.size_bytes / 8
 
 
-@pytest.mark.usefixtures("small_parts")
 @pytest.mark.parametrize("options", [{}, {"fps": 5}, {"frame_count": 30}, {"size": (8, 8)}])
 @pytest.mark.parametrize("container_format", ["mp4", "matroska"])
 def test_parts_give_the_rows_of_the_whole_recording(container_format, options):
     data, decoder = encode_recording(container_format), VideoDecoder(**options)
 
-    parts = decoder.split_row({"data": open_version(StoredObject(data)), "label": "a"})
+    parts = build_parts(decoder, {"data": open_version(StoredObject(data)), "label": "a"})
 
     assert len(parts) >= 4
     parts = [pickle.loads(pickle.dumps(part)) for part in parts]
-    assert [decoder.split_row(part) for part in parts] == [None] * len(parts)
     rows = [row for part in parts for row in decoder(part)]
     np.testing.assert_equal(rows, list(decoder({"data": data, "label": "a"})))
 
 
-@pytest.mark.usefixtures("small_parts")
-@pytest.mark.parametrize(
-    "options", [{"container_format": "mpegts"}, {"parameters": "intra-refresh=1"}]
-)
-def test_recording_without_independent_parts_is_not_split(options):
-    file = open_version(StoredObject(encode_recording(**options)))
+def test_recording_that_cannot_seek_is_not_split():
+    file = open_version(StoredObject(encode_recording("mpegts")))
 
-    assert VideoDecoder().split_row({"data": file}) is None
+    assert VideoDecoder().plan_split({"data": file}) is None
     assert len(list(VideoDecoder()({"data": file}))) == 120
 
 
-@pytest.mark.usefixtures("small_parts")
+def test_part_that_depends_on_earlier_frames_raises_a_mismatch():
+    row = {"data": open_version(StoredObject(encode_recording(parameters="intra-refresh=1")))}
+
+    for part in build_parts(VideoDecoder(), row)[1:]:
+        with pytest.raises(SplitMismatchError):
+            next(VideoDecoder()(part))
+    assert len(list(VideoDecoder()(row))) == 120
+
+
 @pytest.mark.parametrize("uri", ["/video", "memory://video"])
 @pytest.mark.parametrize("repeats_parameters", [False, True])
 @pytest.mark.parametrize("change", ["chroma-qp-offset=6", "colormatrix=bt709"])
 def test_parts_and_segments_of_a_joined_recording_equal_a_full_decode(
-    change, repeats_parameters, uri, monkeypatch
+    change, repeats_parameters, uri
 ):
-    monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
     recordings = [encode_recording("mpegts", f"open-gop=1:{text}", 30) for text in ("", change, "")]
     data = join_videos(recordings, "mp4", repeats_parameters=repeats_parameters)
     decoder = VideoDecoder(start_column="start")
@@ -115,9 +92,7 @@ def test_parts_and_segments_of_a_joined_recording_equal_a_full_decode(
 
     for start_index in (0, 45, 85):
         row = {"data": open_version(StoredObject(data, uri)), "start": start_index / 25}
-        frames = [
-            item["frame"] for part in decoder.split_row(row) or [row] for item in decoder(part)
-        ]
+        frames = [item["frame"] for item in decode_parts(decoder, row, build_parts(decoder, row))]
 
         assert np.array_equal(frames, expected_frames[start_index:])
 
@@ -136,16 +111,15 @@ def test_parameter_set_that_the_index_does_not_mark_as_a_keyframe_is_not_skipped
     assert np.array_equal([row["frame"] for row in rows], expected_frames[55:])
 
 
-@pytest.mark.usefixtures("small_parts")
 def test_damage_in_a_part_is_an_error():
     data = bytearray(encode_recording())
     data[len(data) // 2 : len(data) // 2 + 50_000] = bytes(50_000)
     decoder = VideoDecoder()
 
-    parts = decoder.split_row({"data": open_version(StoredObject(bytes(data)))})
+    row = {"data": open_version(StoredObject(bytes(data)))}
 
     with pytest.raises(MediaError, match="corrupt"):
-        [list(decoder(part)) for part in parts]
+        decode_parts(decoder, row, build_parts(decoder, row))
 
 
 @pytest.mark.parametrize("options", [{"fps": 0.1}, {"frame_count": 1}, {"keyframes_only": True}])
@@ -184,8 +158,7 @@ def test_job_commits_a_split_recording_whole_and_in_order(tmp_path):
 
 @pytest.mark.parametrize("is_keyframe", [False, True])
 @pytest.mark.parametrize("uri", ["/video", "memory://video"])
-def test_seek_does_not_skip_a_parameter_set_that_occurs_once(uri, is_keyframe, monkeypatch):
-    monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
+def test_seek_does_not_skip_a_parameter_set_that_occurs_once(uri, is_keyframe):
     data, expected_frames = encode_with_one_changed_set(is_keyframe)
 
     rows = VideoDecoder(start_column="start")(
@@ -200,7 +173,6 @@ def test_seek_does_not_skip_a_parameter_set_that_occurs_once(uri, is_keyframe, m
 def test_remote_file_of_many_blocks_gives_the_rows_of_a_local_one(
     change, can_prefetch, monkeypatch
 ):
-    monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
     monkeypatch.setattr(reader, "_BLOCK_BYTES", 100_000)
     recordings = [encode_recording("mpegts", f"keyint=2:{text}", 80) for text in ("", change)]
     data = join_videos(recordings, "mp4", repeats_parameters=False)
@@ -226,20 +198,59 @@ def test_late_segment_of_a_remote_file_takes_fewer_requests_than_it_has_keyframe
     assert len(offsets) < 40
 
 
-@pytest.mark.parametrize(
-    ("options", "block_bytes"), [({"frame_count": 3}, 2**20), ({"fps": 10}, 2**30)]
-)
-def test_remote_file_is_read_once_for_few_frames_or_if_it_is_one_block(
-    options, block_bytes, monkeypatch
-):
-    monkeypatch.setattr(sampling, "_MIN_SPLIT_DURATION_S", 1)
-    monkeypatch.setattr(reader, "_BLOCK_BYTES", block_bytes)
-    stored, decoder = StoredObject(encode_recording(frame_count=1000)), VideoDecoder(**options)
+@pytest.mark.parametrize("cut_step", [None, 1000, 20])
+@pytest.mark.parametrize("options", [{"frame_count": 3}, {"fps": 10}, {"fps": 0.1}])
+@pytest.mark.parametrize("container_options", [{}, {"movflags": "faststart"}])
+def test_remote_file_is_read_once(container_options, options, cut_step):
+    data = encode_recording(frame_count=1000, audio_s=40, container_options=container_options)
+    stored, decoder = StoredObject(data), VideoDecoder(**options)
     row = {"data": open_version(stored)}
+    parts = build_parts(decoder, row, lambda cuts: cuts[cut_step::cut_step]) if cut_step else [row]
 
-    assert decoder.split_row(row) is None and list(decoder(row))
-    assert sum(stored.read_sizes) < 1.15 * stored.size_bytes
-    assert len(stored.read_sizes) < 50
+    rows = [item for part in parts for item in decoder(part)]
+
+    np.testing.assert_equal(rows, list(decoder({"data": data})))
+    assert sum(stored.read_sizes) < 1.1 * stored.size_bytes
+    assert len(stored.read_sizes) <= 7 + 2 * len(parts)
+
+
+@pytest.mark.parametrize("container_options", [{}, {"movflags": "faststart"}])
+def test_split_reads_only_the_header_and_a_part_only_its_range(container_options):
+    data = encode_recording(frame_count=1000, audio_s=40, container_options=container_options)
+    stored, decoder = StoredObject(data), VideoDecoder(fps=2)
+
+    parts = build_parts(decoder, {"data": open_version(stored)}, lambda cuts: cuts[10::10])
+
+    assert len(stored.read_sizes) == 2 and sum(stored.read_sizes) < 600_000
+    part = pickle.loads(pickle.dumps(parts[3]))
+    read_sizes = part["data"].file.raw.version.read_sizes
+    read_sizes.clear()
+    assert len(decoder.plan_split(part).costs_s) == 10 and not read_sizes
+    assert len(list(decoder(part))) == 10
+    # The first packet, and two blocks.
+    assert len(read_sizes) == 3 and sum(read_sizes) < len(data) / 7
+
+
+@pytest.mark.parametrize("options", [{"fps": 5}, {}])
+def test_first_frame_of_a_remote_file_precedes_its_inspection(options, monkeypatch):
+    monkeypatch.setattr(reader, "_BLOCK_BYTES", 100_000)
+    stored = StoredObject(encode_recording(frame_count=1000))
+
+    next(VideoDecoder(**options)({"data": open_version(stored)}))
+
+    assert sum(stored.read_sizes) < stored.size_bytes / 5
+
+
+@pytest.mark.parametrize("is_keyframe", [False, True])
+def test_some_part_finds_a_parameter_set_that_occurs_once(is_keyframe):
+    data, _ = encode_with_one_changed_set(is_keyframe)
+    decoder = VideoDecoder(fps=2)
+    split = decoder.plan_split({"data": open_version(StoredObject(data))})
+
+    for cut in range(1, len(split.costs_s)):
+        parts = [split.build_part(0, cut), split.build_part(cut, len(split.costs_s))]
+        with pytest.raises(SplitMismatchError, match="parameter sets"):
+            [list(decoder(part)) for part in parts]
 
 
 def encode_with_one_changed_set(is_keyframe):

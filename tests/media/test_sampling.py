@@ -8,10 +8,12 @@ import av
 import numpy as np
 import pytest
 
-from headrace.media.video import VideoDecoder, skipping
+from headrace.media.video import VideoDecoder, packet_readers
 from headrace.media.video.frames import FrameConverter
 from headrace.media.video.selection import Frame, FrameSelection
+from headrace.storage.reader import open_version
 from tests.support.media_files import copy_packets, encode_video, join_videos
+from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
 X265_BASE = "log-level=none:pools=none:frame-threads=1:keyint={gop}:min-keyint=1"
 # The encoder, its options for a GOP length, and its usual containers.
@@ -158,6 +160,7 @@ def draw_selection(duration_s, generator):
 
 
 def decode_selection(data, selection):
+    """Return the rows of the whole file, after comparing them with those of random parts."""
     decoder = VideoDecoder(
         selection.fps,
         frame_count=selection.frame_count,
@@ -165,7 +168,20 @@ def decode_selection(data, selection):
         start_column="start",
         end_column="end",
     )
-    return list(decoder({"data": data, "start": selection.start_s, "end": selection.end_s}))
+    bounds, generator = (
+        {"start": selection.start_s, "end": selection.end_s},
+        random.Random(len(data)),
+    )
+    rows = list(decoder({"data": data, **bounds}))
+
+    def select_cuts(indices):
+        return [index for index in indices if generator.random() < 0.5]
+
+    row = {"data": open_version(StoredObject(data)), **bounds}
+    parts = build_parts(decoder, row, select_cuts)
+    parts = [piece for part in parts for piece in build_parts(decoder, part, select_cuts)]
+    np.testing.assert_equal(decode_parts(decoder, row, parts), rows, str(selection))
+    return rows
 
 
 def assert_selections_equal_a_full_decode(name, seed, draw_data=draw_video):
@@ -224,7 +240,7 @@ def test_selections_equal_a_full_decode_for_many_seeds(name):
 @pytest.mark.parametrize("seeds", [range(4), pytest.param(range(4, 80), marks=pytest.mark.slow)])
 @pytest.mark.parametrize("name", JOINED_ENCODINGS)
 def test_selections_of_a_joined_video_equal_a_full_decode(name, seeds, monkeypatch):
-    monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
+    monkeypatch.setattr(packet_readers, "_MIN_SEEK_BYTES", 0)
     for seed in seeds:
         assert_selections_equal_a_full_decode(name, seed, draw_joined_video)
 

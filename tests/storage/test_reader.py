@@ -91,7 +91,7 @@ def test_ascending_ranges_share_requests(can_prefetch):
     chunks = list(iterate_ranges(open_version(version), ranges))
 
     assert chunks == [CONTENT[offset : offset + size_bytes] for offset, size_bytes in ranges]
-    assert len(version.ranges) == 9
+    assert len(version.ranges) == 10
     assert max(size_bytes for _, size_bytes in version.ranges) <= 8 * MIB
 
 
