@@ -113,14 +113,6 @@ class VideoDecoder(Decoder):
             lambda start, stop: {**row, "data": part.slice_units(start, stop)},
         )
 
-    def split_row(self, row: Row) -> list[Row] | None:
-        """Return small rows that together give the output of `row`, if it is a long recording."""
-        if isinstance(row.get("data"), VideoPart) or not (split := self.plan_split(row)):
-            return None
-        count = min(len(split.costs_s), math.ceil(sum(split.costs_s) / 3))
-        bounds = [len(split.costs_s) * index // count for index in range(count + 1)]
-        return [split.build_part(*bounds[index : index + 2]) for index in range(count)]
-
     def _build_sampler(self, row: Row) -> tuple["VideoSampler", Row]:
         from headrace.media.video.sampling import VideoSampler
 
