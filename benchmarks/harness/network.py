@@ -124,9 +124,13 @@ def _run_proxy(
     host, port = target_address.split(":")
     upload = _Direction(link.round_trip_ms / 2000, link.upload_bytes_per_s)
     download = _Direction(link.round_trip_ms / 2000, link.download_bytes_per_s)
+    # The event loop has only weak references to its tasks.
+    connection_tasks: set[asyncio.Task | None] = set()
 
     async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.ExitStack() as cleanup:
+            connection_tasks.add(task := asyncio.current_task())
+            cleanup.callback(connection_tasks.discard, task)
             cleanup.callback(writer.close)
             try:
                 client_socket = writer.get_extra_info("socket")
