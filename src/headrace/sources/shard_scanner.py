@@ -98,7 +98,8 @@ class ShardScanner:
             )
             reader.copy_overlap(self._cache, key)
             is_whole = needs_digest(task, shard.version)
-            reader.download_until(max_stop if is_whole else task.offset + self._range_bytes)
+            with shard.detect_overwrite():
+                reader.download_until(max_stop if is_whole else task.offset + self._range_bytes)
             result = shard.read_index(task, stop, cast(BinaryIO, reader))
             self._cache.publish_file(cache_file, CachedRange(key, task.offset, reader.stop))
         return result

@@ -3,7 +3,7 @@
 import hashlib
 import math
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from typing import TYPE_CHECKING, BinaryIO, cast
 
 import msgspec
@@ -85,22 +85,28 @@ class OpenShard:
         reader = _DigestingReader(file) if needs_digest(task, self.version) else None
         references, next_task = {}, None
         encode_json = msgspec.json.Encoder().encode
-        try:
+        with self.detect_overwrite():
             samples = _iterate_samples(cast(BinaryIO, reader or file), task.offset)
             for key, members, next_offset in samples:
                 references[key] = encode_json(SampleReference(self.version, members)).decode()
                 if next_offset and next_offset >= stop and not reader:
                     next_task = ScanTask(self.uri, next_offset, self.version)
                     break
-        except (StorageError, ValueError):
-            check_version(self.uri, self.version)  # An overwritten shard looks damaged.
-            raise
         if is_local(self.uri) or not self._is_checked:
             check_version(self.uri, self.version)
             self._is_checked = True
         digest = reader.digest.hexdigest()[:32] if reader else ""
         version = describe_shard(self.uri, self.version)
         return ShardIndex(self.uri, references, version, self.version, digest), next_task
+
+    @contextmanager
+    def detect_overwrite(self) -> Iterator[None]:
+        """An overwritten shard looks damaged or unreadable, so report the overwrite instead."""
+        try:
+            yield
+        except (StorageError, ValueError):
+            check_version(self.uri, self.version)
+            raise
 
     def close(self) -> None:
         self.file.close()
