@@ -6,8 +6,8 @@ import pytest
 
 import headrace as hr
 from headrace.table.maintenance.compaction import compact_table
-from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
+from tests.support.shards import build_shard
 
 pytestmark = pytest.mark.slow
 

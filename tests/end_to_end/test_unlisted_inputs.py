@@ -10,8 +10,8 @@ from headrace.table.commit.preparation import PreparedTable
 from headrace.table.commit.records import Change
 from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.replay.stored_inputs import read_stored_inputs, stage_stored_inputs
-from tests.sources.test_webdataset import build_shard
 from tests.support.service_value import ServiceValue
+from tests.support.shards import build_shard
 
 
 @pytest.fixture(scope="module")

@@ -13,8 +13,8 @@ import headrace as hr
 from headrace.errors import ManifestError
 from headrace.sources import file_stamps, versions
 from headrace.sources.manifest import open_manifest
-from tests.sources.test_webdataset import build_shard
 from tests.support.manifests import read_fingerprint
+from tests.support.shards import build_shard
 
 
 @pytest.fixture(autouse=True)

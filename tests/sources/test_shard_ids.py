@@ -10,9 +10,9 @@ from headrace.sources.manifest import open_manifest
 from headrace.sources.shard_ids import build_shard_id
 from headrace.sources.webdataset import load_sample
 from headrace.storage.failures import StoreAccessError
-from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
 from tests.support.manifests import read_unique_rows
+from tests.support.shards import build_shard
 
 SIGNATURE = "9f8e7d6c5b4a39281706f5e4"
 

@@ -10,9 +10,9 @@ from headrace.cli.tables import audit_table
 from headrace.coordinator.runtime import run_storage
 from headrace.errors import ConfigurationError, ManifestError
 from headrace.sources.manifest import open_manifest
-from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
 from tests.support.measured_cluster import open_dataset
+from tests.support.shards import build_shard
 
 SECRET = "9f8e7d6c5b4a39281706f5e4"
 # Pairs of URLs, to which 1 and 2 are appended, and the name of the parameter that differs.

@@ -1,5 +1,4 @@
 import gzip
-import io
 import subprocess
 import sys
 import tarfile
@@ -14,17 +13,7 @@ from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_store
 from tests.support.http_server import LoopbackServer
 from tests.support.manifests import read_fingerprint, read_unique_rows
-
-
-def build_shard(members, tar_format=tarfile.PAX_FORMAT, member_type=tarfile.REGTYPE):
-    buffer = io.BytesIO()
-    with tarfile.open(fileobj=buffer, mode="w", format=tar_format) as archive:
-        for name, data in members.items():
-            member = tarfile.TarInfo(name)
-            member.size = len(data)
-            member.type = tarfile.DIRTYPE if name.endswith("/") else member_type
-            archive.addfile(member, io.BytesIO(data))
-    return buffer.getvalue()
+from tests.support.shards import build_shard
 
 
 def load_samples(pattern, scratch_directory):
