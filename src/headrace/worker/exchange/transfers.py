@@ -51,7 +51,7 @@ class Sender:
         if pool and (pool.yields_to_peers or not pool.call_limit):
             return queue.row_count - queue.forwarded_rows
         kept_rows = queue.reserve_rows
-        if stage_index in self._pools_by_index and not self._context.is_out_of_inputs:
+        if pool and not pool.is_ending:
             # More than a receiver asks for, or rows would cross in both directions for no gain.
             kept_rows = 2 * max(kept_rows, queue.compute_refill_rows(queue.consumer_count))
         capacity_rows = queue.compute_capacity(self._flow.get_queue_limit(stage_index))

@@ -53,7 +53,8 @@ class SegmentQueue:
         self.batch_rows = 1
         self.consumer_count = 1
         self._prefetched_count = 0
-        self._has_consumer = False
+        # Whether any rows have been taken. Until then, a model may be loading.
+        self.has_consumer = False
         self._row_bytes = 1.0
         self._waiting_s = 0.0
         self._forwarded_age_s = 0.0
@@ -78,7 +79,7 @@ class SegmentQueue:
 
     @property
     def window_rows(self) -> float:
-        if not self._has_consumer and self._window_s == WINDOW_S and self.size_bytes:
+        if not self.has_consumer and self._window_s == WINDOW_S and self.size_bytes:
             # While a model loads, the cores are idle. Most memory is left for the model.
             return (
                 self.row_count * min(_MAX_WINDOW_BYTES, 1 + self.limit_bytes / 4) / self.size_bytes
@@ -228,7 +229,7 @@ class SegmentQueue:
         return min(rows, _MAX_WINDOW_BYTES / self._row_bytes)
 
     def _count_taken(self, segments: list[Segment], drain: RateMeter) -> None:
-        previous_row_count, self._has_consumer = self.row_count, True
+        previous_row_count, self.has_consumer = self.row_count, True
         self._count(segments, -1)
         drain.add(previous_row_count - self.row_count)
         if not self._segments:

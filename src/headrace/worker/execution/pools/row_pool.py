@@ -8,6 +8,7 @@ from headrace.protocol.messages.executor import RunTask, TaskDone
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.attempts.dataflow import MIN_ARENA_LIMIT_BYTES
+from headrace.worker.execution.attempts.queue import WINDOW_S
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.part_sizing import add_split_options, record_split_rows
 from headrace.worker.execution.pools.pool import Pool
@@ -19,6 +20,8 @@ from headrace.worker.planning.stage_model import SLOW_START_S, TASK_S, compute_c
 _SLOW_START_FACTOR = 4
 # How long the last rows are expected to take while peers still send some.
 _ENDING_HORIZON_S = 0.5
+# Only an empty queue is below this fill level.
+_EMPTY_LEVEL = 1e-9
 
 
 class RowPool(Pool):
@@ -26,9 +29,15 @@ class RowPool(Pool):
 
     Further ones, up to its `executor_count`, run while a core is idle, so that no core is lost to
     an error of the plan or to the variance between inputs.
+
+    A flat_map's oldest tasks feed the next stage, and the others only if its queue would run empty.
+    Interleaved inputs would all finish later, and a lost worker would discard more rows. See
+    journal/exposure.md.
     """
 
     _slow_start_rows = 1
+    # When a running task last found the next queue full.
+    _backpressure_s = -math.inf
 
     @cached_property
     def _is_source(self) -> bool:
@@ -57,6 +66,15 @@ class RowPool(Pool):
             return False
         is_expedited = next(iter(self.queue)).attempt_id in self.flow.expedited_ids
         return bool(self.flow.queues[self._split_index]) and not is_expedited
+
+    @property
+    def _surplus_level(self) -> float:
+        """The fill level of the next queue below which tasks beyond `running_count` proceed."""
+        if self.context.is_out_of_inputs and self.plan.running_count > 1:
+            return 1.0  # The last task would otherwise run alone, and cannot fill that queue.
+        is_supplied = self.context.now_s < self._backpressure_s + WINDOW_S
+        is_loading = not self.flow.queues[self._target_index].has_consumer
+        return _EMPTY_LEVEL if is_supplied or is_loading else 0.5
 
     @property
     def batch_rows(self) -> int:
@@ -95,10 +113,14 @@ class RowPool(Pool):
         )
 
     def may_grant_block(self, executor: ExecutorState) -> bool:
-        if not super().may_grant_block(executor):
-            return False
         if not self._is_source:
-            return True
+            return super().may_grant_block(executor)
+        if not super().may_grant_block(executor):
+            self._backpressure_s = self.context.now_s
+            return False
+        has_room = self.has_output_room(executor.tasks.values(), self._surplus_level)
+        if not has_room and self._count_older_tasks(executor) >= self.plan.running_count:
+            return False
         is_paused = executor.emitting_id in self.flow.find_paused_attempts(self.stage_index)
         return not is_paused and (executor.is_running or self._may_use_core())
 
@@ -120,6 +142,10 @@ class RowPool(Pool):
         if self._split_index is not None:
             add_split_options(self.context, self.flow, self._split_index, task)
         self._send_task(executor, task, task.batch_rows)
+
+    def _count_older_tasks(self, executor: ExecutorState) -> int:
+        task_id = min(executor.tasks, default=0)  # Task ids count up.
+        return sum([min(other.tasks) < task_id for other in self.executors if other.tasks])
 
     def _compute_max_heap(self) -> int:
         ledger = self.context.ledger
@@ -175,7 +201,7 @@ class RowPool(Pool):
             return False
         # An input that is begun holds memory and cannot move, so a surplus executor waits longer.
         is_surplus = self._is_source and busy_count >= self.plan.running_count
-        max_level = 0.5 if is_surplus and not self.context.is_out_of_inputs else 1
+        max_level = self._surplus_level if is_surplus else 1
         # A task whose first row takes longer than the next queue lasts must start before then.
         return self.has_output_room(max_level=max_level) or self.monitor.has_late_output
 
