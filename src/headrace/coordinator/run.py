@@ -282,6 +282,7 @@ class Run:
         self._limits.remove_worker(worker_id, time_s)
         if worker_id in self._membership.workers:
             self._failures.record_lost_worker(worker_id, time_s, is_silent=is_silent)
+            self._pairing.loss_rate.record_loss()
             job = self._job
             job.next_history_save_s = min(job.next_history_save_s, time_s + _LOSS_SAVE_DELAY_S)
         elif not is_silent and not self.leases.get_positions(worker_id):

@@ -12,6 +12,7 @@ from headrace.coordinator.scheduling.intervals import (
     compute_heartbeat_interval,
     compute_min_bundle_age,
 )
+from headrace.coordinator.scheduling.loss_rate import LossRate
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.routes import Routes, fill_routes, trim_routes
 from headrace.protocol.messages.control import AssignPeers, Heartbeat, Peer
@@ -39,6 +40,7 @@ class Pairing:
         self.schema: str | None = None
         self._transient_errors: dict[str, list[str]] = {}
         self.draining_ids: set[str] = set()
+        self.loss_rate = LossRate()
         self._limits = limits
         self._run_id = run_id
         self._membership = membership
@@ -138,6 +140,8 @@ class Pairing:
         writer_count = len(self._membership.workers_by_stage[-1])
         age_s = compute_min_bundle_age(writer_count, is_ending=is_ending)
         crashing_indexes = self._find_crashing_indexes()
+        self.loss_rate.record_exposure(worker_count, time_s)
+        max_age_s = self.loss_rate.compute_max_bundle_age()
         for worker_id, targets in peer_ids.items():
             writer_ids = self._writers.get(worker_id, [worker_id])
             previous = self._sent.get(worker_id)
@@ -152,6 +156,7 @@ class Pairing:
                 is_ending,
                 interval_s,
                 age_s,
+                max_age_s,
                 hosts={index: peers[ids[0]] if ids else None for index, ids in host_ids.items()},
                 call_limits=self._limits.get_limits(worker_id),
                 schema=self.schema,

@@ -5,6 +5,7 @@ a meaning only within it. Leases belong to the connection: after reconnecting, a
 `Register`, then its unanswered `ReportBundle` and `RequestLease` messages again.
 """
 
+import math
 from typing import Literal, get_args
 
 from msgspec import Struct
@@ -363,6 +364,8 @@ class AssignPeers(RunMessage):
     # bounds the request rates of the coordinator and the store. See journal/scaling.md.
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL_S
     min_bundle_age_s: float = MIN_BUNDLE_AGE_S
+    # Files close sooner while workers are being lost. `min_bundle_age_s` takes precedence.
+    max_bundle_age_s: float = math.inf
     # By stage index: the worker that runs an ordered stage which this worker lacks. No attempt
     # starts while one is None.
     hosts: dict[int, Peer | None] = {}

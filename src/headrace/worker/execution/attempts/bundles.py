@@ -57,7 +57,8 @@ class BundleTracker:
         self._flow = flow
         self._links = links
         self._pool = pool
-        self.min_age_s = MIN_BUNDLE_AGE_S
+        # Those of `AssignPeers`.
+        self.min_age_s, self.max_age_s = MIN_BUNDLE_AGE_S, math.inf
         self._schema: str | None = None
         # Attempts that would be lost with the writer process.
         self.volatile_ids: set[int] = set()
@@ -144,7 +145,7 @@ class BundleTracker:
             return
         context = self._context
         age_limit_s = 0.0 if is_ending else _AGE_SHARE * (context.now_s - context.job_start_s)
-        age_limit_s = min(_MAX_AGE_S, max(self.min_age_s, age_limit_s))
+        age_limit_s = min(_MAX_AGE_S, max(self.min_age_s, min(self.max_age_s, age_limit_s)))
         if (
             not expects_rows
             or (self._pool is not None and self._pool.awaits_upload)
