@@ -9,14 +9,13 @@ from headrace.protocol.messages import control
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.messages.peer import PeerMessage
 from headrace.worker import events
-from headrace.worker.exchange.draining import DRAIN_GRACE_S
+from headrace.worker.runtime.options import DEFAULT_DRAIN_TIMEOUT_S
 from simulation.network import Host, Socket
 from simulation.run_host import RunHost
 from simulation.world import World
 
 _RECONNECT_DELAY_S = 0.2
 _LEAVE_MARGIN_S = 4.0
-_DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
 
 
 class WorkerHost(Host):
@@ -42,11 +41,11 @@ class WorkerHost(Host):
         if self._control_socket:
             self._control_socket.send(message)
 
-    def request_drain(self) -> None:
+    def request_drain(self, timeout_s: float = DEFAULT_DRAIN_TIMEOUT_S) -> None:
         self._is_draining = True
-        self.call_later(_DRAIN_TIMEOUT_S, self.kill)
+        self.call_later(timeout_s, self.kill)
         if self.run:
-            self.run.post_event(events.DrainRequested())
+            self.run.post_event(events.DrainRequested(timeout_s))
 
     def kill(self) -> None:
         super().kill()

@@ -65,8 +65,7 @@ class Churn:
         worker = cluster.world.workers[address]
         assert isinstance(worker, WorkerHost)
         if mode == "drain":
-            worker.run_callback(worker.request_drain)
-            cluster.call_later(self._workload.notice_s, worker.kill)
+            worker.run_callback(partial(worker.request_drain, self._workload.notice_s))
         elif mode == "kill":
             worker.kill()
         else:

@@ -19,7 +19,7 @@ from headrace.client import machine
 from headrace.client.process import exit_with_parent
 from headrace.protocol.transport.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
 from headrace.protocol.transport.security import TOKEN_VARIABLE, Security, read_token
-from headrace.worker.runtime.options import WorkerOptions
+from headrace.worker.runtime.options import DEFAULT_DRAIN_TIMEOUT_S, WorkerOptions
 
 logger = logging.getLogger(__name__)
 
@@ -94,6 +94,14 @@ def start_coordinator(
     metavar="HOST:PORT",
     help="The address for other workers.  [default: any port on the route to the coordinator]",
 )
+@click.option(
+    "--drain-timeout",
+    type=float,
+    default=DEFAULT_DRAIN_TIMEOUT_S,
+    show_default=True,
+    metavar="SECONDS",
+    help="The time from SIGTERM to the exit, in which started inputs can finish.",
+)
 @options.memory_enforcement_option
 @options.scratch_option
 @options.scratch_limit_option
@@ -107,6 +115,7 @@ def start_worker(
     resources: dict[str, int],
     stages: str | None,
     listen: str | None,
+    drain_timeout: float,
     memory_enforcement: Literal["gate", "poll"],
     scratch: Path | None,
     scratch_limit: int | None,
@@ -115,7 +124,8 @@ def start_worker(
 ) -> None:
     """Run a worker. It reads the cluster token from HEADRACE_TOKEN.
 
-    SIGTERM commits finished work and hands back the rest. SIGINT stops the worker at once.
+    SIGTERM commits what finishes within --drain-timeout and hands back the rest. SIGINT stops the
+    worker at once.
     """
     stage_names = None if stages is None else stages.replace(",", " ").split()
     if stage_names == []:
@@ -133,6 +143,7 @@ def start_worker(
         memory_enforcement=memory_enforcement,
         scratch_directory=scratch,
         scratch_limit_bytes=scratch_limit,
+        drain_timeout_s=drain_timeout,
     )
     if memory > machine.detect_memory_bytes():
         logger.warning("--memory exceeds the memory of this machine or container")

@@ -136,7 +136,9 @@ class ConstructionRequested:
 
 @dataclass(slots=True)
 class DrainRequested:
-    pass
+    """The worker must have exited within `timeout_s`."""
+
+    timeout_s: float
 
 
 Event = (

@@ -15,7 +15,7 @@ from headrace.protocol.messages.segment import NO_BLOCK
 from headrace.worker import events
 from headrace.worker.commands import Command
 from headrace.worker.context import RunContext
-from headrace.worker.exchange.draining import Drain
+from headrace.worker.exchange.draining import Drain, compute_grace_period
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.exchange.pauses import PauseTable
 from headrace.worker.exchange.transfers import Receiver, Sender
@@ -66,7 +66,7 @@ class WorkerState:
         self._receiver = Receiver(
             context, flow, self._links, pools, self._reclaimer.free_writer_heap
         )
-        self._drain = Drain(context, flow, self._links, self._supervision.executors)
+        self._drain = Drain(context, flow)
         self.ledger = context.ledger
         # The commit of held bundles may need this worker to rewrite files.
         self.must_request_exit = False
@@ -176,7 +176,8 @@ class WorkerState:
                 self._supervision.start_first_executor(event.stage_index)
             case events.DrainRequested():
                 self._is_ending = True
-                self._drain.start_draining()
+                grace_s = compute_grace_period(event.timeout_s, has_rewrites=self.must_request_exit)
+                self._drain.start_draining(grace_s)
             case control.LeaveRun():
                 self._is_ending = True
                 self._drain.start_draining(event.grace_s)
@@ -220,6 +221,7 @@ class WorkerState:
                     self._lease_buffer.set_writer(event.writer, event.draining_writer_id)
                     self._heartbeat_interval_s = event.heartbeat_interval_s
                     self._bundles.min_age_s = event.min_bundle_age_s
+                    self._bundles.max_age_s = event.max_bundle_age_s
             case _:
                 assert_never(event)
 
@@ -297,6 +299,8 @@ class WorkerState:
         self._grants.grant_requests()
         self._reclaimer.handle_tick()
         self._links.handle_tick(tick.silent_link_ids)
+        self._supervision.settle_failures()  # A release must not replace their result.
+        self._links.release_attempts(self._supervision.executors.values())
         self._drain.handle_tick()
         if now_s >= self._next_heartbeat_s and not self._context.is_provisional:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s

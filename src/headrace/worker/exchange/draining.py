@@ -1,37 +1,36 @@
 """Leaving a run without wasting work: neither this worker's nor that of its peers."""
 
 import math
-from collections.abc import Mapping
 
 from headrace.protocol.messages.control import AnnounceDrain
 from headrace.worker.context import RunContext
-from headrace.worker.exchange.links import LinkTable
 from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.attempts.lease_buffer import find_queued_inputs
-from headrace.worker.execution.pools.executor_state import ExecutorState
 
-# A worker that is told to stop finishes its running inputs for this long.
-DRAIN_GRACE_S = 10.0
+# The end of a drain is kept for the last upload and commit, or for the rewrites that held bundles
+# need, up to a share of its timeout.
+_COMMIT_RESERVE_S, _REWRITE_RESERVE_S, _MAX_RESERVE_SHARE = 5.0, 15.0, 0.6
+
+
+def compute_grace_period(timeout_s: float, *, has_rewrites: bool) -> float:
+    """Return how long started inputs may run on a worker that must exit within `timeout_s`."""
+    reserve_s = _REWRITE_RESERVE_S if has_rewrites else _COMMIT_RESERVE_S
+    return timeout_s - min(reserve_s, _MAX_RESERVE_SHARE * timeout_s)
 
 
 class Drain:
-    def __init__(
-        self,
-        context: RunContext,
-        flow: Dataflow,
-        links: LinkTable,
-        executors: Mapping[int, ExecutorState],
-    ) -> None:
+    """Started inputs run until the deadline: the remaining length of a generator is unknown."""
+
+    def __init__(self, context: RunContext, flow: Dataflow) -> None:
         self._context = context
         self._flow = flow
-        self._links = links
-        self._executors = executors
         self._deadline_s = math.inf
 
-    def start_draining(self, grace_s: float = DRAIN_GRACE_S) -> None:
+    def start_draining(self, grace_s: float) -> None:
         context = self._context
+        self._deadline_s = min(self._deadline_s, context.now_s + grace_s)
         if not context.is_draining:
-            context.is_draining, self._deadline_s = True, context.now_s + grace_s
+            context.is_draining = True
             context.send_to_coordinator(AnnounceDrain(context.run_id))
             self.handle_tick()
 
@@ -42,19 +41,6 @@ class Drain:
             return
         # The deadline could cut these short.
         flow.settle_attempts([a.attempt_id for a in find_queued_inputs(context, flow)], "retry")
-
-        held_ids = {
-            segment.attempt_id for segment in flow.iterate_segments(self._executors.values())
-        }
-        self._links.release_attempts(
-            [
-                attempt
-                for attempt in flow.attempts.values()
-                if attempt.record is None
-                and attempt.attempt_id not in held_ids
-                and context.peer not in (attempt.writer, *(attempt.hosts or {}).values())
-            ]
-        )
         if context.now_s > self._deadline_s:
             attempts = flow.attempts.values()
             flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")

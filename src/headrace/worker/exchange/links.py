@@ -5,12 +5,16 @@ the result is flooded over those links, so it reaches the owner and every worker
 When a link is lost, both ends settle its attempts with a `LINK_LOST` failure. The owner returns
 those inputs to the coordinator, because one of them may have killed the peer.
 
+A peer releases an attempt as soon as it has sent back all its results, so its loss ends only the
+attempts of which it holds rows.
+
 A silent link is not yet lost: after a short partition, TCP delivers everything. It is closed when
 the coordinator has lost the peer too, or after `MAX_PARTITIONED_INTERVALS`.
 """
 
 import math
 from collections import defaultdict, deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -27,6 +31,7 @@ from headrace.protocol.messages.peer import (
 from headrace.worker.commands import CloseLink, DialPeer, SendToPeer
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow, Destination
+from headrace.worker.execution.pools.executor_state import ExecutorState
 
 _REDIAL_DELAY_S = 0.25
 _MAX_UNUSED_S = 1.0
@@ -174,17 +179,15 @@ class LinkTable:
                 link.attempt_ids.difference_update(attempt_ids)
                 self._context.emit(SendToPeer(link_id, SettleAttempts(attempt_ids, sent_result)))
 
-    def release_attempts(self, attempts: list[Attempt]) -> None:
-        """Leave attempts that have no rows here any more, without ending them on other workers.
-
-        An attempt stays if this worker connects others, which would miss each other's results.
-        """
-        for attempt in attempts:
-            links = [self.links[key] for key in attempt.link_ids if key in self.links]
-            if len({link.peer for link in links}) == 1 and not any(
-                k.granted_credits for k in links
-            ):
-                self._flow.settle_attempts([attempt.attempt_id], "released")
+    def release_attempts(self, executors: Iterable[ExecutorState]) -> None:
+        """Leave the attempts of others that have no rows here, without ending them elsewhere."""
+        flow = self._flow
+        # With an unspent credit, more rows of any attempt may be on their way.
+        idle_links = [link for link in self.links.values() if not link.granted_credits]
+        linked_ids = {key for link in idle_links for key in link.attempt_ids}
+        if attempt_ids := {key for key in linked_ids if self._may_release(flow.attempts[key])}:
+            attempt_ids.difference_update([s.attempt_id for s in flow.iterate_segments(executors)])
+            flow.settle_attempts(sorted(attempt_ids), "released")
 
     def handle_result(self, link: Link, message: SettleAttempts) -> None:
         attempt_ids = [key for key in message.attempt_ids if key in link.attempt_ids]
@@ -217,6 +220,15 @@ class LinkTable:
                 and self._context.now_s - link.last_transfer_s > _MAX_UNUSED_S
             ):
                 self.close_link(link)
+
+    def _may_release(self, attempt: Attempt) -> bool:
+        """An attempt stays if this worker connects others, which would miss each other's result."""
+        hosts = (attempt.writer, *(attempt.hosts or {}).values())
+        if attempt.record or self._context.peer in hosts:
+            return False
+        links = [self.links[key] for key in attempt.link_ids if key in self.links]
+        has_credit = any(link.granted_credits for link in links)
+        return len({link.peer for link in links}) == 1 and not has_credit
 
     def _abandon_outbox(self, worker_id: str) -> None:
         for peer, outbox in list(self._flow.outboxes.items()):

@@ -1,5 +1,6 @@
 """The settings of a worker process."""
 
+import math
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
@@ -10,6 +11,8 @@ from headrace.units import MIB, format_size
 
 # The supervisor, the fork server, and one executor each to fetch, decode 1080p, embed and write.
 MINIMUM_MEMORY_BYTES = 288 * MIB
+# Below the 30 s after which service managers usually send SIGKILL.
+DEFAULT_DRAIN_TIMEOUT_S = 25.0
 
 
 @dataclass(frozen=True)
@@ -27,10 +30,17 @@ class WorkerOptions:
     scratch_directory: Path | None = None
     # By default, half of the free space in `scratch_directory`, and at most 64 GiB.
     scratch_limit_bytes: int | None = None
+    # From SIGTERM to the exit.
+    drain_timeout_s: float = DEFAULT_DRAIN_TIMEOUT_S
 
     def __post_init__(self) -> None:
         if self.memory_bytes < MINIMUM_MEMORY_BYTES:
             raise ConfigurationError(
                 f"a memory budget of {format_size(self.memory_bytes)} is too small to start a "
                 f"worker, which needs at least {format_size(MINIMUM_MEMORY_BYTES)}"
+            )
+        if not 0 <= self.drain_timeout_s < math.inf:
+            raise ConfigurationError(
+                f"--drain-timeout must be a finite number of seconds that is not negative, not "
+                f"{self.drain_timeout_s:g}"
             )

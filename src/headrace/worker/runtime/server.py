@@ -34,7 +34,6 @@ from headrace.protocol.transport.module_relay import FetchModules, GetModules, M
 from headrace.protocol.transport.start_encoder import FactoryChunk, FactorySpool
 from headrace.units import MIB
 from headrace.worker import events
-from headrace.worker.exchange.draining import DRAIN_GRACE_S
 from headrace.worker.observation.exemptions import list_exempt_paths
 from headrace.worker.runtime.link_host import LinkHost
 from headrace.worker.runtime.options import WorkerOptions
@@ -44,8 +43,8 @@ from headrace.worker.runtime.scratch import compute_default_limit, create_scratc
 logger = logging.getLogger(__name__)
 
 _IDLE_REPORT_INTERVAL_S = 1.0
-# Below the 30 s after which service managers usually send SIGKILL.
-_DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
+# The end of the drain timeout, in which the executors stop and the scratch files are deleted.
+_EXIT_S = 1.0
 # After the grace period of a move to another job, finished inputs get this long to be committed.
 _MOVE_COMMIT_TIMEOUT_S = 4.0
 
@@ -309,9 +308,10 @@ class _WorkerServer:
     async def _drain_on_request(self) -> None:
         await self._drain_requested.wait()
         if host := self._host:
-            host.post_event(events.DrainRequested())
+            timeout_s = max(0.0, self._options.drain_timeout_s - _EXIT_S)
+            host.post_event(events.DrainRequested(timeout_s))
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_DRAIN_TIMEOUT_S):
+                async with asyncio.timeout(timeout_s):
                     await self._wait_until_drained(None)
                     await self._wait_for_held_bundles(host)
         self._send_to_coordinator(control.ReportDrained(host.run.run_id if host else ""))
