@@ -1,5 +1,6 @@
 """A model of an executor process: its channel, its heap under the gate, and its status cell."""
 
+import math
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Generator
@@ -29,6 +30,8 @@ Coroutine = Generator[float | None, None, T]
 _FORK_HEAP_BYTES = 20 * MIB
 _FORK_S = _EXIT_S = 0.005
 _CHANNEL_LATENCY_S = 0.0002
+# The share of a core that a hanging call gets at the lowest priority.
+_LOW_PRIORITY_SHARE = 0.75
 
 
 class ExecutorHost(Protocol):
@@ -61,6 +64,7 @@ class Executor(Process, ABC):
         self._requested_bytes = 0
         self._is_waiting = False
         self._cpu_s = 0.0
+        self._low_priority_s = math.inf
         self._coroutine = self._run_process()
         self.call_later(self.clock.draw_latency(_FORK_S), self._resume_coroutine)
 
@@ -113,7 +117,11 @@ class Executor(Process, ABC):
             return events.ExecutorSample(status, self.heap_bytes, "stopped")
         is_sleeping = self._is_waiting or status.activity == IDLE
         state = "sleeping" if is_sleeping else "running"
-        return events.ExecutorSample(status, self.heap_bytes, state, cpu_s=self._cpu_s)
+        cpu_s = self._cpu_s + _LOW_PRIORITY_SHARE * max(0, self.clock.now_s - self._low_priority_s)
+        return events.ExecutorSample(status, self.heap_bytes, state, cpu_s=cpu_s)
+
+    def lower_priority(self) -> None:
+        self._low_priority_s = self.clock.now_s
 
     def exit_process(self, exit_code: int) -> None:
         def post_exit() -> None:

@@ -139,8 +139,10 @@ class RunHost:
                 self.executors[executor_id].grant_allocation()
             case commands.WriteArena(offset, data):
                 self.arena.write_input_records(offset, data)
-            case commands.ReleasePages() | commands.LowerPriority():
+            case commands.ReleasePages():
                 pass
+            case commands.LowerPriority(executor_id):
+                self.executors[executor_id].lower_priority()
             case commands.StartExecutor(executor_id, stages):
                 classes = _EXECUTOR_CLASSES | self.worker.world.scenario.executor_classes
                 executor_class = classes.get(stages[0].kind, RowExecutor)

@@ -13,7 +13,7 @@ import resource
 import threading
 import time
 from bisect import bisect
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Coroutine, Generator
 from dataclasses import dataclass
 from functools import partial
@@ -38,8 +38,12 @@ from headrace.executor.stages import (
 from headrace.executor.state_checks.isolation import copy_reusable_values, isolate_row
 from headrace.protocol.messages.control import SHARE_GRACE_S
 from headrace.protocol.messages.executor import (
+    MIN_STALL_S,
+    STALL_FACTOR,
     ConcurrencyReached,
     DiscardAttempts,
+    OpenCalls,
+    QueryOpenCalls,
     RunTask,
     SetConcurrency,
     SupervisorMessage,
@@ -97,6 +101,8 @@ class _OpenTask:
     pending_count: int = 1
     call_count: int = 0
     busy_s: float = 0.0
+    # The latest one that was sent.
+    report: OpenCalls | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -165,6 +171,11 @@ class AsyncRunner:
         self._start_counts: dict[int, int] = {}
         self._tracked_calls: set[_Call] = set()
         self._in_flight_count = 0
+        # The calls that have stalled, and no longer count against the limit.
+        self._detached_calls: set[_Call] = set()
+        # The longest step that has finished, and the latest deadline of such a step.
+        self._longest_step_s: float | None = None
+        self._finished_deadline_s = -math.inf
         self._has_room = asyncio.Event()
         self._tasks: asyncio.Queue[_OpenTask] = asyncio.Queue()
         # The attempts in open tasks on which no more work should be spent.
@@ -213,6 +224,35 @@ class AsyncRunner:
                 self._limit = call_count
                 self._unconfirmed_limits.append(call_count)
                 self._release_room()
+            case QueryOpenCalls(max_task_id):
+                self._report_open_calls(max_task_id)
+
+    def _report_open_calls(self, max_task_id: int) -> None:
+        """Detach the stalled calls that later ones have overtaken. In an outage there are none."""
+        min_step_s = math.inf if self._longest_step_s is None else self._longest_step_s
+        min_step_s = max(MIN_STALL_S, STALL_FACTOR * min_step_s)
+        max_deadline_s = self._clock_s - min_step_s + self._stage.timeout_s
+        calls_by_task: defaultdict[_OpenTask, list[_Call]] = defaultdict(list)
+        stalled = set()
+        for call in self._calls:
+            calls_by_task[call.open_task].append(call)
+            if call.deadline_s is not None and call.deadline_s < max_deadline_s:
+                stalled.add(call)
+                if call.deadline_s < self._finished_deadline_s and not self._stage.max_concurrency:
+                    self._detached_calls.add(call)
+                    self._free_call_slot(call)
+        for open_task, calls in calls_by_task.items():
+            if open_task.task.task_id <= max_task_id and open_task.pending_count == len(calls):
+                report = OpenCalls(
+                    open_task.task.task_id,
+                    {call.segment.attempt_id for call in calls},
+                    sum(call not in self._detached_calls for call in calls),
+                    {call.segment.attempt_id for call in calls if call in stalled},
+                )
+                if report != open_task.report:
+                    open_task.report = report
+                    self._post(self._output.emit_block)
+                    self._post(partial(self._context.send_message, report))
 
     async def _start_calls(self) -> None:
         while True:
@@ -234,7 +274,7 @@ class AsyncRunner:
             # As many calls again may wait for their output to be written.
             while segment.attempt_id not in self._abandoned_ids and (
                 self._in_flight_count >= self._limit
-                or len(self._calls) >= 2 * self._limit
+                or len(self._calls) - len(self._detached_calls) >= 2 * self._limit
                 or (barriers and self._crosses_barrier(segment.attempt_id, row_index, barriers))
             ):
                 self._has_room.clear()
@@ -358,7 +398,7 @@ class AsyncRunner:
         try:
             async for row, is_last in output:
                 call.open_task.busy_s += time.monotonic() - start_s
-                call.deadline_s = None
+                self._finish_step(call)
                 if is_last:
                     self._leave_flight(call)
                 # Another call may reuse a buffer of the row while it waits.
@@ -384,6 +424,7 @@ class AsyncRunner:
             return
         if not is_last:
             call.open_task.busy_s += time.monotonic() - start_s
+            self._finish_step(call)
             self._post(partial(self._write_row, call, index, None, True, None))
         call.open_task.call_count += 1
 
@@ -395,17 +436,27 @@ class AsyncRunner:
             self._is_idle = False
             self._context.status.begin_step(0)
 
+    def _finish_step(self, call: _Call) -> None:
+        deadline_s, call.deadline_s = call.deadline_s or 0.0, None
+        step_s = self._clock_s - deadline_s + self._stage.timeout_s
+        self._longest_step_s = max(self._longest_step_s or 0.0, step_s)
+        self._finished_deadline_s = max(self._finished_deadline_s, deadline_s)
+
     def _end_call(self, call: _Call, _: object) -> None:
         self._calls.remove(call)
+        self._detached_calls.discard(call)
         self._leave_flight(call)
         self._release_task(call.open_task)
 
     def _leave_flight(self, call: _Call) -> None:
-        self._in_flight_count -= call.is_in_flight
-        call.is_in_flight = False
         if call in self._tracked_calls:
             self._tracked_calls.remove(call)
             self._write_running_rows(call)
+        self._free_call_slot(call)
+
+    def _free_call_slot(self, call: _Call) -> None:
+        self._in_flight_count -= call.is_in_flight
+        call.is_in_flight = False
         self._release_room()
 
     def _release_room(self) -> None:
@@ -452,6 +503,8 @@ class AsyncRunner:
                 self._share_expiry_s = start_s + SHARE_GRACE_S
             await asyncio.sleep(_TICK_S)
             self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
+            if self._longest_step_s:
+                self._longest_step_s *= 0.5 ** (_TICK_S / self._stage.timeout_s)
             deadlines = {c: c.deadline_s for c in self._calls if c.deadline_s is not None}
             for call in [c for c, deadline_s in deadlines.items() if deadline_s < self._clock_s]:
                 # A second cancellation would interrupt the call's cleanup, so it is a last resort.

@@ -9,7 +9,7 @@ from headrace.errors import StageOutputError
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.runners.output import SegmentWriter
 from headrace.executor.runners.parts import create_child
-from headrace.protocol.messages.executor import DiscardAttempts, RunTask
+from headrace.protocol.messages.executor import DiscardAttempts, OpenCalls, QueryOpenCalls, RunTask
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE
 from headrace.storage.fetch.deferred import DeferralLimits
@@ -24,10 +24,12 @@ _MAX_OBJECT_SHARE = 1 / 8
 _MIN_FILE_BYTES = 32 * MIB
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _OpenTask:
     task: RunTask
     keys: set[int] = field(default_factory=set)
+    # How many `keys` the latest `OpenCalls` has covered.
+    reported_count: int = 0
 
 
 class FetchRunner:
@@ -57,6 +59,8 @@ class FetchRunner:
                     self._submit_task(message)
                 case DiscardAttempts(attempt_ids):
                     self._cancel_attempts(set(attempt_ids))
+                case QueryOpenCalls(max_task_id):
+                    self._report_open_calls(max_task_id)
             self._emit_results()
             for task in self._finished_tasks:
                 context.finish_task(task)
@@ -97,6 +101,14 @@ class FetchRunner:
             if segment.attempt_id in attempt_ids:
                 self._fetcher.cancel(key)
                 self._close_request(key)
+
+    def _report_open_calls(self, max_task_id: int) -> None:
+        for open_task in {open_task for open_task, _, _ in self._requests.values()}:
+            task_id, keys = open_task.task.task_id, open_task.keys
+            if task_id <= max_task_id and len(keys) != open_task.reported_count:
+                open_task.reported_count = len(keys)
+                attempt_ids = {self._requests[key][1].attempt_id for key in keys}
+                self._context.send_message(OpenCalls(task_id, attempt_ids, len(keys), set()))
 
     def _emit_results(self) -> None:
         for key, result in self._fetcher.collect():

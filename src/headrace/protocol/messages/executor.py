@@ -3,7 +3,7 @@
 from msgspec import Struct
 from pyroaring import BitMap
 
-from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle
@@ -17,6 +17,9 @@ from headrace.protocol.messages.status import LogRecord
 MAX_OVERLAP_SHARE = 1 / 20
 # The time limit of a stage's constructor, unless its `timeout_s` is longer.
 MIN_CONSTRUCTION_TIMEOUT_S = 1800.0
+# A call is stalled once it has outlasted a short outage, and this multiple of finished calls.
+MIN_STALL_S = MIN_OUTAGE_TIMEOUT_S + 1
+STALL_FACTOR = 2
 
 
 class _Message(Struct, tag=True, array_like=True):
@@ -105,6 +108,12 @@ class SetConcurrency(_Message):
     """Limit the calls that an async stage has in flight."""
 
     call_count: int
+
+
+class QueryOpenCalls(_Message):
+    """Ask fetch or an async stage for `OpenCalls`, if that has changed, up to this task."""
+
+    max_task_id: int
 
 
 class TrimHeap(_Message):
@@ -227,6 +236,17 @@ class ConcurrencyReached(_Message):
     call_count: int
 
 
+class OpenCalls(_Message):
+    """What is left of a task whose calls have all started. It follows the other rows' output."""
+
+    task_id: int
+    attempt_ids: set[int]
+    # The calls that count against the limit on calls in flight.
+    row_count: int
+    # Those of `attempt_ids` with a call that seems to hang.
+    stalled_ids: set[int]
+
+
 class BatchFailed(_Message):
     """A call with `row_count` rows failed, and was bisected. It had taken `duration_s`."""
 
@@ -305,6 +325,7 @@ SupervisorMessage = (
     | GrantBlock
     | DiscardAttempts
     | SetConcurrency
+    | QueryOpenCalls
     | TrimHeap
     | AdoptSchema
     | SetPartScope
@@ -320,6 +341,7 @@ ExecutorMessage = (
     | TrimTask
     | TaskDone
     | ConcurrencyReached
+    | OpenCalls
     | BatchFailed
     | AttemptsFailed
     | AttemptDropped

@@ -4,7 +4,14 @@ import math
 from abc import abstractmethod
 from dataclasses import replace
 
-from headrace.protocol.messages.executor import RunTask, SetConcurrency, TaskDone
+from headrace.protocol.messages.executor import (
+    OpenCalls,
+    QueryOpenCalls,
+    RunTask,
+    SetConcurrency,
+    TaskDone,
+)
+from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.execution.pools.executor_state import ExecutorState
@@ -22,10 +29,15 @@ _MIN_DEFERRED_BYTES = 4 * MIB
 # An async stage is taken to be throttled if more than this share of this many calls were repeated.
 _THROTTLED_SHARE = 0.25
 _THROTTLING_CALL_COUNT = 32
+# A task that is older than this is asked which of its calls are left.
+_QUERY_INTERVAL_S = 0.5
 
 
-class _ConcurrentPool(Pool):
+class ConcurrentPool(Pool):
     is_concurrent = True
+    # When tasks are next queried, and the highest task id at the previous query.
+    _next_query_s = 0.0
+    _queried_id = 0
 
     @property
     @abstractmethod
@@ -42,6 +54,29 @@ class _ConcurrentPool(Pool):
 
     def get_demand_rows(self) -> int:
         return self.batch_rows * self.has_output_room() if self.executors else 1
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        super().handle_tick(elapsed_s)
+        if self.context.now_s >= self._next_query_s:
+            self._next_query_s = self.context.now_s + _QUERY_INTERVAL_S
+            query = QueryOpenCalls(self._queried_id)
+            for executor in self.executors:
+                if next(iter(executor.tasks), math.inf) <= query.max_task_id:
+                    self.context.emit(SendToExecutor(executor.executor_id, query))
+                self._queried_id = max([self._queried_id, *executor.tasks])
+
+    def record_open_calls(self, executor: ExecutorState, report: OpenCalls) -> None:
+        """Free what a task holds for its finished rows, so that one slow call delays no others."""
+        finished = executor.record_open_calls(report)
+        self.flow.release_segments(finished)
+        self.monitor.record_input(finished)
+        self._count_finished_rows(finished)
+
+    def _count_finished_rows(self, segments: list[Segment]) -> None:
+        for segment in segments if self.flow.running_limits else ():
+            if limits := self.flow.running_limits.get(segment.attempt_id):
+                count = limits.finished_counts.get(self.stage_index, 0)
+                limits.finished_counts[self.stage_index] = count + segment.row_count
 
     def build_bounds(self) -> StageBounds:
         bounds = super().build_bounds()
@@ -73,14 +108,17 @@ class _ConcurrentPool(Pool):
         if not (executor.tasks and (isolated := self.flow.isolated_positions)):
             return False
         segment = next(iter(self.queue))
-        positions = executor.get_in_flight_attempts() | {segment.attempt_id: segment.position}
+        positions = executor.get_in_flight_attempts()
+        for attempt_id in executor.list_stalled_calls():  # Each call has its own timeout.
+            del positions[attempt_id]
+        positions[segment.attempt_id] = segment.position
         return len(positions) > 1 and not isolated.isdisjoint(positions.values())
 
     def _count_working_rows(self, executor: ExecutorState) -> int:
         return min(self.get_call_count(), executor.task_rows)
 
 
-class FetchPool(_ConcurrentPool):
+class FetchPool(ConcurrentPool):
     runs_user_code = False
 
     @property
@@ -129,7 +167,7 @@ class FetchPool(_ConcurrentPool):
         return task
 
 
-class AsyncPool(_ConcurrentPool):
+class AsyncPool(ConcurrentPool):
     # The successful calls since the last check for throttling, and those that needed a retry.
     _call_count = _repeated_call_count = 0
 
@@ -167,10 +205,7 @@ class AsyncPool(_ConcurrentPool):
         return sum([max([e.call_limit, *e.unconfirmed_limits]) for e in executors])
 
     def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
-        for segment in task.segments if self.flow.running_limits else ():
-            if limits := self.flow.running_limits.get(segment.attempt_id):
-                count = limits.finished_counts.get(self.stage_index, 0)
-                limits.finished_counts[self.stage_index] = count + segment.row_count
+        self._count_finished_rows(task.segments)
         self._call_count += done.call_count
         self._repeated_call_count += done.repeated_count
         if self._call_count >= _THROTTLING_CALL_COUNT:

@@ -4,9 +4,9 @@ from dataclasses import dataclass, field
 
 from headrace.batch.sequence import is_last_path
 from headrace.memory.ledger import Ledger
-from headrace.protocol.messages.executor import ExecutorFault, RunTask
+from headrace.protocol.messages.executor import ExecutorFault, OpenCalls, RunTask
 from headrace.protocol.messages.segment import Segment, measure_segments
-from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
+from headrace.protocol.status_cell import BACKOFF, BLOCKED, ExecutorStatus
 from headrace.worker.events import ExecutorSample
 
 _INITIAL_SAMPLE = ExecutorSample(ExecutorStatus(), 0, "running")
@@ -53,6 +53,8 @@ class ExecutorState:
     # For an async stage: the latest `SetConcurrency`, and the limits that it has not confirmed.
     call_limit: int = 0
     unconfirmed_limits: list[int] = field(default_factory=list)
+    # For fetch and async stages: the latest report on each task, which gives its `task_rows`.
+    open_calls: dict[int, OpenCalls] = field(default_factory=dict)
 
     # Its own heap measurements without rows: after construction, the first task and the latest.
     ready_heap_bytes: int = 0
@@ -63,7 +65,7 @@ class ExecutorState:
     is_overcommitted: bool = False
 
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
-    # How long the step in `status` has run, excluding waits for memory and pauses.
+    # How long the step in `status` has run, excluding waits for memory or credit, and pauses.
     step_s: float = 0.0
     # How long a signal has kept the process stopped.
     paused_s: float = 0.0
@@ -140,9 +142,10 @@ class ExecutorState:
 
     def record_sample(self, sample: ExecutorSample, elapsed_s: float) -> None:
         is_stopped = sample.process_state == "stopped"
+        is_in_stage = sample.status.activity < BACKOFF
         if sample.status.step != self.status.step:
             self.step_s = self.step_running_s = 0.0
-        elif not (is_stopped or self.waiting_count or sample.awaits_agreement):
+        elif is_in_stage and not (is_stopped or self.waiting_count or sample.awaits_agreement):
             step_s, is_running = elapsed_s, sample.process_state == "running"
             if is_running and self.has_low_priority:  # Its waits for a core are not its fault.
                 step_s = min(step_s, sample.cpu_s - self.sample.cpu_s)
@@ -225,8 +228,24 @@ class ExecutorState:
 
     def remove_task(self, task_id: int) -> RunTask:
         task = self.tasks.pop(task_id)
+        self._forget_open_calls(task)
         self._count_segments(task.segments, -1)
         return task
+
+    def record_open_calls(self, report: OpenCalls) -> list[Segment]:
+        """Remove and return the segments of the task that are finished."""
+        task = self.tasks[report.task_id]
+        self._forget_open_calls(task)
+        finished = [item for item in task.segments if item.attempt_id not in report.attempt_ids]
+        task.segments = [item for item in task.segments if item.attempt_id in report.attempt_ids]
+        self._count_segments(finished, -1)
+        self.open_calls[task.task_id] = report
+        self.task_rows += report.row_count - measure_segments(task.segments)[0]
+        return finished
+
+    def list_stalled_calls(self) -> set[int]:
+        """Return the attempts with a stalled call, in an event loop that still turns."""
+        return {key for report in self.open_calls.values() for key in report.stalled_ids}
 
     def trim_task(self, task_id: int, segment_count: int) -> list[Segment]:
         """Remove and return all but the first `segment_count` segments of a task."""
@@ -263,6 +282,10 @@ class ExecutorState:
         if self.status.attempt_id in attempt_ids:
             del attempt_ids[attempt_ids.index(self.status.attempt_id) + 1 :]
         return attempt_ids
+
+    def _forget_open_calls(self, task: RunTask) -> None:
+        if report := self.open_calls.pop(task.task_id, None):
+            self.task_rows -= report.row_count - measure_segments(task.segments)[0]
 
     def _count_segments(self, segments: list[Segment], sign: int) -> None:
         row_count, size_bytes = measure_segments(segments)

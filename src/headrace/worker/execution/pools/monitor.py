@@ -4,8 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from headrace.protocol.messages.executor import RunTask, TaskDone
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.executor import MIN_STALL_S, STALL_FACTOR, RunTask, TaskDone
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.reports import StageCounters
 from headrace.protocol.messages.segment import Segment, measure_segments
@@ -17,10 +16,8 @@ from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.planning.averages import RateMeter
 from headrace.worker.planning.profile import StageMeter, StageProfile
 
-# A stalled step takes this many times as long as finished ones.
-_STALL_FACTOR = 2
-# It has also outlasted any short outage, unless its rows are suspects already.
-_MIN_STALL_S, _MIN_SUSPECT_STALL_S = MIN_OUTAGE_TIMEOUT_S + 1, 1.0
+# It replaces `MIN_STALL_S` for suspects, and in a stage that is known to hang.
+_MIN_EXPECTED_STALL_S = 1.0
 # Per task, so that one slow input does not hide all later hangs.
 _LONGEST_STEP_DECAY = 0.8
 # A first call may wait for imports this long, which says nothing about the stage.
@@ -97,21 +94,21 @@ class PoolMonitor:
         count = kinds.index("flat_map") + 1 if "flat_map" in kinds else len(kinds)
         return count, sum(self.busy_s_by_stage[count:]) / max(sum(self.busy_s_by_stage), 0.3)
 
-    def is_stalled(self, executor: ExecutorState) -> bool:
+    def is_stalled(self, executor: ExecutorState, *, expects_hangs: bool = False) -> bool:
         """Return whether the step of `executor` is far longer than those of recent tasks."""
-        return (
-            executor.step_s > max(_MIN_SUSPECT_STALL_S, _STALL_FACTOR * self._longest_step_s)
+        step_s = executor.step_s
+        if not (
+            step_s > max(_MIN_EXPECTED_STALL_S, STALL_FACTOR * self._longest_step_s)
             and executor.is_ready
             and executor.status.activity < len(self._stages)
-            and (
-                executor.has_suspect
-                or (self.counters.batch_count > 0 and executor.step_s > _MIN_STALL_S)
-            )
-        )
+        ):
+            return False
+        is_long = step_s > MIN_STALL_S or (expects_hangs and self.is_overdue(executor))
+        return executor.has_suspect or (self.counters.batch_count > 0 and is_long)
 
     def is_overdue(self, executor: ExecutorState) -> bool:
         """Return whether no rare slow step explains the stall either. Costly actions need this."""
-        return executor.step_s > _STALL_FACTOR * self._peak_step_s
+        return executor.step_s > STALL_FACTOR * self._peak_step_s
 
     def record_dispatch(self, row_count: int, size_bytes: int) -> None:
         self._first_task_s = min(self._first_task_s, self._context.now_s)
@@ -133,16 +130,21 @@ class PoolMonitor:
             self.counters.output_rows += row_count
             self.counters.output_bytes += size_bytes
 
-    def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
-        """Return the rows of the task's calls, or 0 if it says nothing about their cost."""
-        row_count, size_bytes = measure_segments(task.segments)
-        self.counters.batch_count += done.call_count
+    def record_input(self, segments: list[Segment]) -> int:
+        """Count the rows of `segments` as processed, and return their number."""
+        row_count, size_bytes = measure_segments(segments)
         self.counters.input_rows += row_count
         self.counters.input_bytes += size_bytes
-        self._longest_step_s *= _LONGEST_STEP_DECAY
         self._input_count += row_count
         if self._input_count > _EXPANSION_INPUT_COUNT + 16 * row_count:
             self._input_count, self._output_count = self._input_count / 2, self._output_count / 2
+        return row_count
+
+    def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
+        """Return the rows of the task's calls, or 0 if it says nothing about their cost."""
+        row_count = self.record_input(task.segments)
+        self.counters.batch_count += done.call_count
+        self._longest_step_s *= _LONGEST_STEP_DECAY
         totals = self._totals[executor]
         heap_bytes, totals.task_heap_bytes = max(totals.task_heap_bytes, done.heap_bytes), 0
         call_rows = math.ceil((done.row_count or row_count) / max(1, done.call_count))

@@ -13,8 +13,8 @@ from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.execution.pools.supervision import Supervision
 
-# The plan follows a preemption within this time.
-_PREEMPTION_INTERVAL_S = 1.0
+# A shorter shortage of memory preempts no call. The plan follows a preemption within this time.
+_MIN_SHORTAGE_S = 1.0
 
 
 class StallHandler:
@@ -25,18 +25,23 @@ class StallHandler:
         self._flow = flow
         self._pools = pools
         self._supervision = supervision
-        self._next_preemption_s = 0.0
+        self._shortage_start_s = context.now_s
 
     def handle_tick(self) -> None:
         """Act on the samples of this tick."""
         for pool in self._pools:
+            expects_hangs = bool(pool.spares) or any(map(_is_long, pool.detached))
             for executor in [*pool.executors, *pool.detached] if pool.runs_user_code else ():
-                if pool.monitor.is_stalled(executor):
+                if pool.monitor.is_stalled(
+                    executor, expects_hangs=expects_hangs or executor.is_stalled
+                ):
                     self._handle_stall(pool, executor)
                 elif executor.is_stalled:
                     executor.end_stall()
                     pool.attach_executor(executor)
-        if self._context.now_s >= self._next_preemption_s:
+        if not self._is_memory_needed():
+            self._shortage_start_s = self._context.now_s
+        elif self._context.now_s >= self._shortage_start_s + _MIN_SHORTAGE_S:
             self._preempt_youngest()
 
     def list_stalled_inputs(self) -> dict[int, int]:
@@ -44,7 +49,8 @@ class StallHandler:
         indexes = {}
         for pool in self._pools:
             for executor in [*pool.executors, *pool.detached]:
-                attempt_ids = executor.stalled_ids if _is_long(executor) else ()
+                attempt_ids = executor.list_stalled_calls()
+                attempt_ids.update(executor.stalled_ids if _is_long(executor) else ())
                 for attempt in filter(None, map(self._flow.attempts.get, attempt_ids)):
                     offset = executor.status.activity * (len(pool.stages) > 1)
                     indexes[attempt.position] = pool.stage_index + offset
@@ -54,7 +60,7 @@ class StallHandler:
         is_overdue = pool.monitor.is_overdue(executor)
         if not executor.is_stalled:
             attempt_id = _identify_attempt(pool, executor)
-            if pool.is_concurrent and attempt_id is None and not is_overdue:
+            if pool.is_concurrent and not (attempt_id or (is_overdue and _is_long(executor))):
                 return  # All its inputs would start again.
             executor.begin_stall(attempt_id, pool.counters.batch_count)
         if executor in pool.executors and self._may_detach(pool, executor):
@@ -113,33 +119,41 @@ class StallHandler:
             self._context.emit(LowerPriority(executor.executor_id))
 
     def _preempt_youngest(self) -> None:
-        """Stop a detached executor whose memory other rows need. Its input becomes a suspect.
+        """Stop the detached executor that loses the least. Its input becomes a suspect.
 
-        The oldest call is never stopped, so every call reaches its end or its timeout in turn. Nor
-        is one since which its stage has finished nothing, as in an outage.
+        The oldest call is never stopped, so every call reaches its end or its timeout in turn.
+        While a stage finishes nothing, as in an outage, it gets room for only one other executor.
         """
-        detached = [(pool, executor) for pool in self._pools for executor in pool.detached]
-        oldest = max((e for _, e in detached if e.stalled_ids), key=_get_age, default=None)
-        candidates = [
-            executor
-            for pool, executor in detached
-            if executor is not oldest
-            and executor.stall_batch_count != pool.counters.batch_count
-            and pool.monitor.is_overdue(executor)
+        detached = [
+            executor for pool in self._pools for executor in filter(_is_long, pool.detached)
         ]
-        if candidates and self._is_memory_needed():
-            executor = min(candidates, key=lambda e: (bool(e.stalled_ids), _get_age(e)))
+        if identified := [executor for executor in detached if executor.stalled_ids]:
+            detached.remove(max(identified, key=lambda executor: executor.step_s))
+        if not detached:
+            return
+        executor = min(detached, key=lambda e: (bool(e.stalled_ids), e.step_s))
+        pool = self._supervision.get_pool(executor)
+        is_overtaken = executor.stall_batch_count != pool.counters.batch_count
+        has_executor = any(e.is_launched and not e.waiting_count for e in pool.executors)
+        if pool.monitor.is_overdue(executor) and (is_overtaken or not has_executor):
             self._supervision.mark_suspects(executor, executor.stalled_ids)
             self._supervision.stop_executor(executor)
-            self._next_preemption_s = self._context.now_s + _PREEMPTION_INTERVAL_S
+            self._shortage_start_s = self._context.now_s
 
     def _is_memory_needed(self) -> bool:
-        flow = self._flow
-        is_short = flow.planned_free_bytes < MIN_ARENA_LIMIT_BYTES or any(
-            pool.plan.is_memory_limited for pool in self._pools
+        """Return whether a request, or rows that are no suspects, wait for memory."""
+        is_full = self._flow.planned_free_bytes < MIN_ARENA_LIMIT_BYTES
+        return self._flow.awaited_bytes > 0 or any(
+            (is_full or pool.plan.is_memory_limited or _lacks_replacement(pool))
+            and not all(segment.is_suspect for segment in pool.queue)
+            for pool in self._pools
         )
-        has_rows = any(p.queue and not (p.is_writer or p.is_suspect_next) for p in self._pools)
-        return flow.has_overdue_request or (is_short and has_rows)
+
+
+def _lacks_replacement(pool: Pool) -> bool:
+    """Return whether nothing could take the place of the pool's next stalled executor."""
+    has_room = bool(pool.spares) or pool.plan.fitting_count > pool.plan.running_count
+    return bool(pool.detached) and not has_room
 
 
 def _identify_attempt(pool: Pool, executor: ExecutorState) -> int | None:
@@ -153,9 +167,5 @@ def _identify_attempt(pool: Pool, executor: ExecutorState) -> int | None:
 
 
 def _is_long(executor: ExecutorState) -> bool:
-    """A suspect is stalled sooner, but an outage may explain that."""
+    """Return whether the call has outlasted a short outage. Others are only detached."""
     return executor.step_s > MIN_OUTAGE_TIMEOUT_S
-
-
-def _get_age(executor: ExecutorState) -> float:
-    return executor.step_s

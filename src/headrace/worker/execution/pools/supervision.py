@@ -16,6 +16,7 @@ from headrace.protocol.messages.executor import (
     EmitLog,
     ExecutorFault,
     ExecutorMessage,
+    OpenCalls,
     PartsRejected,
     PartStored,
     Ready,
@@ -41,6 +42,7 @@ from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
 from headrace.worker.execution.attempts.rewrites import RewriteRelay
 from headrace.worker.execution.grants import LARGE_BYTES, GrantQueue
 from headrace.worker.execution.pools.batch_pool import BatchPool
+from headrace.worker.execution.pools.concurrent_pools import ConcurrentPool
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.planning.profile import START_HEAP_BYTES
@@ -199,6 +201,9 @@ class Supervision:
             case BatchFailed():
                 assert isinstance(pool, BatchPool)
                 pool.record_failed_batch(message)
+            case OpenCalls():
+                assert isinstance(pool, ConcurrentPool)
+                pool.record_open_calls(executor, message)
             case ConcurrencyReached():
                 executor.confirm_call_limit()
             case RewriteDone() | ScanDone():
@@ -420,7 +425,7 @@ class Supervision:
     def _get_leak_limit(self, pool: Pool, task: RunTask) -> float:
         # A model is slow to load, so it may grow further before it is recycled.
         share = 1 / 3 if pool.is_model else 1 / 8
-        share_bytes = share * self._context.spec.memory_bytes / len(pool.executors)
+        share_bytes = share * self._context.spec.memory_bytes / max(1, len(pool.executors))
         positions = {segment.position for segment in task.segments} if pool.leak_limits else ()
         input_limits = [limit for key, limit in pool.leak_limits.items() if key in positions]
         return min([max(_MIN_LEAK_BYTES, share_bytes), *input_limits])

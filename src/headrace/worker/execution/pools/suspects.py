@@ -65,10 +65,14 @@ class SuspectScheduler:
                 return not running_count
             is_loading = any(not spare.is_ready for spare in pool.spares)
             return not (running_count or is_loading or self._find_uncovered_executor(pool))
-        # One more heap than they take, so that the next ordinary stall preempts none of them.
-        return not any(other.detached for other in self._pools) or self._has_room(
-            (running_count + 2) * pool.monitor.profile.heap_bytes
-        )
+        # One further executor must fit, so that the next rows preempt no suspect.
+        heap_bytes = pool.monitor.profile.heap_bytes
+        if not any(other.detached for other in self._pools):
+            return True
+        if pool.is_ending:  # The plan knows no rates, and no other rows need the idle executors.
+            idle_count = sum(executor.is_idle for executor in pool.executors)
+            return idle_count + self._context.ledger.available_bytes // heap_bytes >= 2
+        return self._has_room((running_count + 2) * heap_bytes)
 
     def _find_uncovered_executor(self, pool: Pool) -> ExecutorState | None:
         """Return an executor whose slot needs a spare that fits. Suspects need one more in all."""
