@@ -7,6 +7,9 @@ import pytest
 from simulation.runner import run_seed
 from simulation.scenario import generate_scenario, make_splittable
 
+# An input was retried forever: as each retry rejected a part, or as each reset its count of losses.
+VANISHING_PART_SEEDS = [468, 106]
+
 
 def generate_split_scenario(seed):
     """Return a drawn scenario with a splittable stage, failing checks and parts that vanish."""
@@ -23,6 +26,6 @@ def generate_split_scenario(seed):
     return scenario
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [*range(40), *VANISHING_PART_SEEDS])
 def test_invariants_hold(seed):
     assert run_seed(seed, scenario=generate_split_scenario(seed)).step_count > 0

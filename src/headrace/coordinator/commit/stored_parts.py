@@ -1,5 +1,6 @@
 """The stored parts of the inputs without an outcome, which their leases carry."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 
 from pyroaring import BitMap
@@ -17,27 +18,37 @@ class PartRegistry:
         self._job_id = job_id
         self._outbox = outbox
         self._parts: dict[int, set[PartId]] = {}
+        # By position: the most units that its parts of one digest have covered.
+        self._unit_counts: dict[int, int] = {}
         self._positions = BitMap()
 
-    def add_parts(self, parts: Iterable[PartId], outstanding: BitMap) -> bool:
-        """Return whether one is new. Those of inputs that are not `outstanding` are deleted."""
-        is_new, obsolete_parts = False, []
+    def add_parts(self, parts: Iterable[PartId], outstanding: BitMap) -> None:
+        """The parts of inputs that are not `outstanding` are deleted."""
+        obsolete_parts = []
         for part in parts:
             if part.position in outstanding:
-                known_parts = self._parts.setdefault(part.position, set())
-                is_new |= part not in known_parts
-                known_parts.add(part)
+                self._parts.setdefault(part.position, set()).add(part)
                 self._positions.add(part.position)
             else:
                 obsolete_parts.append(part)
         self._delete_parts(obsolete_parts)
-        return is_new
 
     def handle_report(self, report: ReportParts, outstanding: BitMap) -> bool:
-        """Return whether the input has new stored progress."""
-        self._parts.get(report.position, set()).difference_update(report.rejected_parts)
+        """Return whether more of the input is stored than ever before.
+
+        That happens finitely often, also if parts vanish or each attempt splits differently.
+        """
+        self.add_parts(report.stored_parts, outstanding)
+        parts = self._parts.get(report.position, set())
+        parts.difference_update(report.rejected_parts)
         self._delete_parts(report.rejected_parts)
-        return self.add_parts(report.stored_parts, outstanding)
+        units: defaultdict[str, BitMap] = defaultdict(BitMap)
+        for part in parts:
+            units[part.digest].add_range(part.start, part.stop)
+        unit_count = max(map(len, units.values()), default=0)
+        if has_grown := unit_count > self._unit_counts.get(report.position, 0):
+            self._unit_counts[report.position] = unit_count
+        return has_grown
 
     def find_parts(self, positions: BitMap) -> dict[int, tuple[PartId, ...]]:
         return {key: tuple(sorted(self._parts[key])) for key in positions & self._positions}
@@ -47,6 +58,8 @@ class PartRegistry:
         positions = BitMap(entry.position for entry in errors)
         positions = positions.union(BitMap(), *(b.positions for b in bundles)) & self._positions
         self._positions -= positions
+        for position in positions:
+            self._unit_counts.pop(position, None)
         self._delete_parts([part for key in positions for part in sorted(self._parts.pop(key))])
 
     def _delete_parts(self, parts: list[PartId]) -> None:

@@ -173,6 +173,8 @@ class Dataflow:
         self.suspect_queues: dict[int, SuspectQueue] = {}
         # The inputs that this worker owns, and whose parts have failed a check.
         self.unsplit_positions: set[int] = set()
+        # Those whose stored parts it ignores, because two attempts have failed to read some.
+        self.uncached_positions: set[int] = set()
         # The attempts whose role is not "ordinary".
         self.expedited_ids: set[int] = set()
         # Each `AttemptOptions.renewal_id` that has named this worker, and whether one is new.
@@ -200,7 +202,8 @@ class Dataflow:
         own_peer = self._context.peer
         self.unwritten_count += attempt.writer == own_peer
         if record := attempt.record:
-            parts = () if attempt.role in CANARY_ROLES else record.stored_parts
+            is_uncached = attempt.position in self.uncached_positions
+            parts = () if is_uncached or attempt.role in CANARY_ROLES else record.stored_parts
             if (is_unsplit := attempt.position in self.unsplit_positions) or parts:
                 attempt.split_options = SplitOptions(parts, is_unsplit)
         limits = self._input_limits.get(attempt.position)

@@ -21,6 +21,8 @@ class PartRelay:
         self._sent_scope: tuple[int, int, bool] | None = None
         # What the local writer has stored, by position, for as long as an attempt has that.
         self._local_parts: dict[int, list[PartId]] = {}
+        # The inputs of which an attempt has failed to read a part.
+        self._rejected_positions: set[int] = set()
         flow.settle_listeners.append(self._handle_settled)
 
     def accept_observations(self, observations: list[Observation]) -> None:
@@ -65,6 +67,10 @@ class PartRelay:
                 continue
             if not result.parts:
                 self._flow.unsplit_positions.add(attempt.position)
+            elif attempt.position in self._rejected_positions:
+                self._flow.uncached_positions.add(attempt.position)
+            else:
+                self._rejected_positions.add(attempt.position)
             rejected_parts = result.parts or record.stored_parts
             record.stored_parts = tuple(p for p in record.stored_parts if p not in rejected_parts)
             if rejected_parts:
