@@ -76,7 +76,7 @@ def run_jobs(arguments, bucket_uri, table_path):
                 table_path, version=version, on_change=on_change, volatile_columns=["time_s"]
             )
             start_s, results[name] = measure_job(cluster.client, pipeline, counter, size_bytes)
-            table = deltalake.DeltaTable(table_path).to_pyarrow_table().to_pydict()
+            table = deltalake.DeltaTable(table_path).to_pyarrow_dataset().to_table().to_pydict()
             pairs = zip(table["input_id"], table["checksum"], strict=True)
             assert sorted(pairs) == sorted(checksums.items())
             if results[name]["committed_count"]:

@@ -184,7 +184,7 @@ class CachedShardReader:
         ):
             if not self._cache.has_range(block):
                 with open_object(uri) as remote_file:
-                    check_version(uri, version)
+                    check_version(uri, version, remote_file)
                     _copy_block(remote_file, cache_file, start, block.stop, start)
                 self._cache.publish_file(cache_file, block)
 

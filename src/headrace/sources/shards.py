@@ -23,7 +23,9 @@ from headrace.sources.versions import (
     is_local,
 )
 from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, Members, SampleReference
+from headrace.storage.reader import get_pinned_etag
 from headrace.storage.store import open_object
+from headrace.storage.uri import is_object_store
 from headrace.units import MIB
 
 if TYPE_CHECKING:
@@ -69,8 +71,10 @@ class OpenShard:
 
     def __init__(self, uri: str, version: tuple[int, str] | None) -> None:
         self.uri = uri
-        self.version = ObjectVersion(*version) if version else get_version(uri)
+        if version is None and not is_object_store(uri):
+            version = get_version(uri)
         self.file = open_object(uri)
+        self.version = ObjectVersion(*(version or get_pinned_etag(self.file) or get_version(uri)))
         # A remote file is pinned to the version that it had when it was opened.
         self._is_checked = False
 
@@ -93,7 +97,7 @@ class OpenShard:
                     next_task = ScanTask(self.uri, next_offset, self.version)
                     break
         if is_local(self.uri) or not self._is_checked:
-            check_version(self.uri, self.version)
+            check_version(self.uri, self.version, self.file)
             self._is_checked = True
         digest = reader.digest.hexdigest()[:32] if reader else ""
         version = describe_shard(self.uri, self.version)

@@ -2,10 +2,11 @@
 
 import os
 import time
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 from headrace.errors import ManifestError
 from headrace.storage.failures import retry_while_unavailable
+from headrace.storage.reader import get_pinned_etag
 from headrace.storage.store import ObjectInfo, open_store
 from headrace.storage.uri import redact_text
 
@@ -80,9 +81,14 @@ def wait_for_timestamp_change(uri: str) -> None:
             time.sleep(resolution_s)
 
 
-def check_version(uri: str, expected_version: tuple[int, str]) -> None:
-    """Raise `ManifestError` if `uri` has changed. A call validates all reads before it."""
-    if get_version(uri) != expected_version:
+def check_version(
+    uri: str, expected_version: tuple[int, str], file: BinaryIO | None = None
+) -> None:
+    """Raise `ManifestError` if `uri` has changed. A call validates all reads before it.
+
+    If those were reads of `file`, which a bucket pins to one version, it needs no request.
+    """
+    if ((file and get_pinned_etag(file)) or get_version(uri)) != expected_version:
         raise ManifestError(f"{redact_text(uri)} changed during the job; submit the job again")
 
 

@@ -96,5 +96,5 @@ def _read_cached_members(uri: str, reference: SampleReference) -> dict[str, byte
 def _open_shard(uri: str, version: tuple[int, str]) -> BinaryIO:
     """Keep the reader, whose buffer holds the next samples. A remote one is pinned to `version`."""
     file = open_object(uri)
-    check_version(uri, version)
+    check_version(uri, version, file)
     return file

@@ -65,6 +65,13 @@ def is_remote_file(file: BinaryIO) -> bool:
     return is_object_file(file) and not file.name.startswith("/")
 
 
+def get_pinned_etag(file: BinaryIO) -> tuple[int, str] | None:
+    """Return the size and the ETag that each request of an object file requires, if it has one."""
+    version = _get_range_reader(file).version
+    etag = getattr(version, "etag", "")
+    return (version.size_bytes, etag) if etag else None
+
+
 def pin_range(file: BinaryIO, offset: int, size_bytes: int) -> None:
     """Keep a range of an object file in memory, for its duplicates too, but not in a pickle."""
     reader = _get_range_reader(file)
