@@ -122,6 +122,33 @@ def test_damage_in_a_part_is_an_error():
         decode_parts(decoder, row, build_parts(decoder, row))
 
 
+@pytest.mark.parametrize("packet_index", [1, 10, 70, 71, 119])
+@pytest.mark.parametrize("is_header_damaged", [False, True])
+def test_part_with_closed_gops_reports_the_damage_of_a_full_decode(packet_index, is_header_damaged):
+    data = bytearray(encode_recording(parameters="open-gop=0"))
+    with av.open(io.BytesIO(data)) as container:
+        entry = container.streams.video[0].index_entries[packet_index]
+        start, stop = entry.pos + entry.size // 2 * (not is_header_damaged), entry.pos + entry.size
+    data[start:stop] = bytes(stop - start)
+    parts = build_parts(VideoDecoder(), {"data": open_version(StoredObject(bytes(data)))})
+
+    with pytest.raises(MediaError, match="corrupt"):
+        list(VideoDecoder()({"data": data}))
+    with pytest.raises(MediaError, match="corrupt"):
+        list(VideoDecoder()(parts[packet_index // 10]))
+
+
+def test_part_that_lacks_an_earlier_parameter_set_does_not_report_damage():
+    changes = ("cabac=0", "cabac=1:keyint=10")
+    recordings = [encode_recording("mpegts", f"{change}:bframes=0", 80) for change in changes]
+    data = join_videos(recordings, "mp4", repeats_parameters=False)
+    parts = build_parts(VideoDecoder(), {"data": open_version(StoredObject(data))})
+
+    assert len(list(VideoDecoder()({"data": data}))) == 160
+    with pytest.raises(SplitMismatchError):
+        list(VideoDecoder()(parts[-1]))
+
+
 @pytest.mark.parametrize("options", [{"fps": 0.1}, {"frame_count": 1}, {"keyframes_only": True}])
 @pytest.mark.parametrize(
     "encoding",

@@ -6,6 +6,7 @@ its first keyframe or in its last packets is therefore a cut, and any other is d
 
 import bisect
 import io
+import itertools
 import math
 import re
 from collections.abc import Iterator
@@ -120,6 +121,13 @@ class StreamDecoder:
                 self._damage.report_damage(f"packet {self._packet_count} may be damaged")
             yield packet
         self._check_length(audio_duration_s=0)
+
+    def check_packets(self, start: int, stop: int) -> None:
+        """Report the damage in a range of packets. The demuxer is at `start`, an IDR picture."""
+        self._packet_count = start
+        for packet in itertools.islice(self._demux_packets(), stop - start):
+            list(self._decode_packet(packet))
+        self._send_packet(None)
 
     def is_keyframe(self, frame: Any) -> bool:
         """Return whether both the container and the codec mark `frame` as a keyframe."""

@@ -23,6 +23,7 @@ from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.order_counts import ORDER_COUNT_CODECS
 from headrace.media.video.frame_index import FrameIndex
 from headrace.media.video.frames import FrameConverter
+from headrace.media.video.local_damage import check_damage
 from headrace.media.video.packet_readers import (
     Packets,
     can_seek,
@@ -73,7 +74,8 @@ class VideoSampler:
         if self.selection != FrameSelection():
             with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
                 source, plan = self._build_plan(self._open_stream(stack), stack)
-                for frame in self._decode_plan(source, plan, self._read_whole_file(source, plan)):
+                decoder = PlanDecoder(source, plan, self._read_whole_file(source, plan))
+                for frame in self._convert_pictures(source, decoder):
                     next_index = frame.frame_index + 1
                     yield frame
                 return
@@ -108,10 +110,21 @@ class VideoSampler:
                 packets = read_packets(
                     self.file, source.stream.cctx, part.decoding, self.trust_index
                 )
+            decoder = PlanDecoder(source, part.decoding, packets)
             try:
-                yield from self._decode_plan(source, part.decoding, packets)
+                yield from self._convert_pictures(source, decoder)
+                return
             except PlanMismatchError as error:
-                raise SplitMismatchError(str(error)) from error
+                cause = str(error)
+        if not part.decoding.table.is_scanned:
+            self._check_damage(decoder.last_pts)
+        raise SplitMismatchError(cause)
+
+    def _check_damage(self, last_pts: int) -> None:
+        """Raise `MediaError` if that spares the file an unsplit decode that would end with one."""
+        pin_header(self.file)
+        with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
+            check_damage(*self._build_plan(self._open_stream(stack), stack), last_pts)
 
     def _open_stream(self, stack: contextlib.ExitStack) -> OpenStream:
         return stack.enter_context(open_stream(self.file, "video", self.damage))
@@ -150,11 +163,9 @@ class VideoSampler:
         lookahead_count = _LOOKAHEAD_PACKET_COUNT if plan.is_reordered else 0
         return read_packets(self.file, decoder, plan, self.trust_index, lookahead_count)
 
-    def _decode_plan(
-        self, source: OpenStream, plan: DecodingPlan, packets: Packets
-    ) -> Iterator[Frame]:
+    def _convert_pictures(self, source: OpenStream, decoder: PlanDecoder) -> Iterator[Frame]:
         converter = FrameConverter(source.stream, self.size, self.crop)
-        for run, picture in PlanDecoder(source, plan, packets).decode_pictures():
+        for run, picture in decoder.decode_pictures():
             converter.track_geometry(picture)
             if frame := run.frames.get(picture.pts):
                 if self.selection.keyframes_only and not picture.key_frame:

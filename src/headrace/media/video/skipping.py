@@ -30,9 +30,14 @@ def can_skip_packets(source: OpenStream) -> bool:
 
 
 class PlanDecoder:
-    """Decodes the runs of a plan with the unused decoder of `source`."""
+    """Decodes the runs of a plan with the unused decoder of `source`.
+
+    Attributes:
+        last_pts: The timestamp of the last packet that it has read.
+    """
 
     def __init__(self, source: OpenStream, plan: DecodingPlan, packets: Packets) -> None:
+        self.last_pts = int(plan.table.pts[0])
         self._source = source
         self._plan = plan
         self._packets = packets
@@ -73,7 +78,7 @@ class PlanDecoder:
     def _decode_packets(self, run: PacketRun, keyframe_pts: int) -> Iterator[Any]:
         self._decoder.flush_buffers()
         for packet in itertools.islice(self._packets, run.stop - run.start):
-            pts = packet.pts or 0
+            pts = self.last_pts = packet.pts or 0
             skipped_frames = "DEFAULT" if pts in run.frames or pts == keyframe_pts else "NONREF"
             yield from self._decode_packet(packet, skipped_frames, ignores_log=pts < keyframe_pts)
         yield from self._decode_packet(None, "DEFAULT")
