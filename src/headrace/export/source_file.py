@@ -34,6 +34,7 @@ class SourceFile:
         self.row_count: int = file.metadata.num_rows
         self.vector_lengths: dict[str, int] = {}
         self._uri = f"{task.table_uri}/{path}"
+        self.is_local = self._uri.startswith("/")
         self._is_target_local = task.target_uri.startswith("/")
         self._file = file
         self._export_schema = task.schema
@@ -52,7 +53,7 @@ class SourceFile:
 
     def copy_bytes(self, local_path: Path) -> None:
         """Copy the file and verify the copy, because most readers ignore its checksums."""
-        if self._uri.startswith("/"):
+        if self.is_local:
             shutil.copyfile(self._uri, local_path)  # The kernel copies it.
         else:
             self._file.source.seek(0)
@@ -78,10 +79,13 @@ class SourceFile:
             for name, length in self._export_schema.vector_lengths.items():
                 if lengths.get(name, length) != length:
                     raise VectorLengthError(name)
-            yield rows.select(self.schema.names).cast(self.schema)
+            # A cast releases the GIL even if it changes nothing.
+            columns = ((rows[field.name], field.type) for field in self.schema)
+            arrays = [item if item.type == type_ else item.cast(type_) for item, type_ in columns]
+            yield pa.Table.from_arrays(arrays, schema=self.schema)
 
     def _iterate_batches(self) -> Iterator[pa.RecordBatch]:
-        if not self._uri.startswith("/"):
+        if not self.is_local:
             yield from data_files.iterate_rows(self._file)
             return
         # Arrow reads its own file without the GIL, for which the threads would otherwise wait.

@@ -2,8 +2,9 @@
 
 import logging
 import shutil
+import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -34,6 +35,8 @@ _SUFFIX = ".lance"
 # The writer's buffers. With its default of 8 MiB per column, a page leaves the CPU's cache before
 # it is encoded, which doubles the time.
 _COLUMN_CACHE_BYTES, _MAX_CACHE_BYTES = MIB, 32 * MIB
+# More threads mostly wait for the GIL, and halve the speed. The others sync their files meanwhile.
+_LOCAL_CONVERSIONS = threading.Semaphore(8)
 _GENERATION_PROPERTY = "headrace.generation"
 _VERSION_PROPERTY = "headrace.version"
 
@@ -64,8 +67,9 @@ class LanceFormat(TargetFormat):
                 data_cache_bytes=min(len(source.schema) * _COLUMN_CACHE_BYTES, _MAX_CACHE_BYTES),
                 version=_FILE_VERSION,
             )
-            for rows in source.iterate_rows():
-                writer.write_batch(rows)
+            with _LOCAL_CONVERSIONS if source.is_local else nullcontext():
+                for rows in source.iterate_rows():
+                    writer.write_batch(rows)
             writer.close()
             (directory / "rows").replace(local_path)
         finally:
