@@ -75,15 +75,22 @@ def test_split_may_reuse_its_row_and_its_buffer(run_pipeline):
     assert list_column(rows) == list_expected()
 
 
-def test_input_whose_split_rows_exceed_the_budget_runs_unsplit(run_pipeline):
-    def yield_forever(row):
-        while True:
-            yield {**row, "data": bytes(1 << 20)}
+@pytest.mark.parametrize("padding_bytes", [1 << 20, 30 << 20])
+def test_split_rows_that_exceed_the_budget_run_in_their_executor(
+    run_pipeline, tmp_path, padding_bytes
+):
+    def split_lines(row):
+        for line in row["data"]:
+            yield {"data": [line], "padding": bytes(padding_bytes)}
 
-    rows, errors = run_pipeline(hr.from_items(ITEMS).flat_map(count_up, split=yield_forever))
+    def parse_lines(row):
+        return ({"index": int(line)} for line in row["data"])
 
-    assert not errors
-    assert list_column(rows) == list_expected()
+    (path := tmp_path / "lines").write_text("\n".join(map(str, range(40))))
+    source = hr.from_items([{"input_id": "lines", "uri": str(path)}]).fetch(mode="file")
+    rows, _ = run_pipeline(source.flat_map(parse_lines, split=split_lines))
+
+    assert list_column(rows) == {"lines": list(range(40))}
 
 
 def test_exception_in_split_fails_only_its_input(run_pipeline):
@@ -101,6 +108,17 @@ def test_exception_in_split_fails_only_its_input(run_pipeline):
 def test_split_that_yields_no_dict_stops_the_job(run_pipeline):
     with pytest.raises(hr.JobFailedError, match="split= of stage 'count_up' yielded int"):
         run_pipeline(hr.from_items(ITEMS).flat_map(count_up, split=lambda row: [row, 5]))
+
+
+def test_subclass_that_wraps_a_decoder_is_not_split(run_pipeline):
+    class NumberingDecoder(RangeDecoder):
+        def __call__(self, row):
+            return ({"rank": rank} for rank, _ in enumerate(super().__call__(row)))
+
+    items = [{"input_id": "long", "start": 0, "stop": 60, "mismatch_index": -1}]
+    rows, _ = run_pipeline(hr.from_items(items).flat_map(NumberingDecoder()))
+
+    assert list_column(rows, "rank") == {"long": list(range(60))}
 
 
 def test_input_whose_part_fails_its_check_starts_again_unsplit(cluster, run_pipeline, tmp_path):

@@ -20,10 +20,10 @@ ROW_COUNT = 4000
 
 
 def build_source(kind, directory):
+    (path := directory / "recording").touch()
     if kind == "split":
-        items = [{"input_id": "long", "start": 0, "stop": ROW_COUNT}]
+        items = [{"input_id": "long", "uri": str(path), "start": 0, "stop": ROW_COUNT}]
         return hr.from_items(items).flat_map(count_up, split=split_range)
-    path = directory / "recording"
     if kind == "audio":
         noise = np.random.default_rng(0).uniform(-0.5, 0.5, (1, ROW_COUNT * 2205))
         path.write_bytes(encode_audio(noise.astype(np.float32), 22050, "adts", "aac"))
@@ -123,6 +123,16 @@ def test_restarted_cluster_uses_parts_only_with_the_same_weights(cluster, weight
     indexes = list_row_indexes(parts)
 
     assert job.finish_job() & indexes == (indexes if weights else set())
+
+
+def test_parts_of_a_local_file_that_was_overwritten_are_not_used(cluster):
+    job = LongJob(cluster)
+    parts = job.wait_for_parts()
+
+    cluster.workers[0].kill_processes()
+    (cluster.directory / "recording").write_text("another version")
+
+    assert job.finish_job() >= list_row_indexes(parts)
 
 
 def test_missing_and_damaged_parts_are_computed_again(cluster):

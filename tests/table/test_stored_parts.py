@@ -3,6 +3,7 @@
 import datetime
 import decimal
 import select
+import shutil
 
 import numpy as np
 import pytest
@@ -16,7 +17,8 @@ from headrace.protocol.messages.executor import (
     SetPartScope,
 )
 from headrace.protocol.messages.observation import Observation
-from headrace.protocol.messages.parts import PartMarker
+from headrace.protocol.messages.parts import PartMarker, RejectedParts
+from headrace.storage.failures import StoreAccessError
 from headrace.table.delta.table_store import TableStore
 from headrace.table.writing import part_cache
 from headrace.table.writing.events import AttemptRejected
@@ -189,7 +191,27 @@ def test_unreadable_part_is_rejected_alone(factory, damage):
     for index in range(2):
         retry.add_stored_part(index)
 
-    assert retry.finish_attempt(2).result.parts == (first.part,)
+    assert retry.finish_attempt(2).result == RejectedParts((first.part,))
+
+
+def test_part_that_exceeds_the_scratch_limit_remains_for_other_writers(factory):
+    store_parts(factory, {0: build_rows(bytes(2 * MIB))})
+
+    retry = PartDriver(factory, scratch_limit_bytes=MIB)
+    retry.add_stored_part(0)
+
+    assert retry.finish_attempt(1).result.may_be_intact
+
+
+def test_disk_that_refuses_a_download_is_a_fault_of_the_writer(factory, tmp_path):
+    store_parts(factory, {0: build_rows(0)})
+    retry = PartDriver(factory)
+    shutil.rmtree(tmp_path / "scratch")
+
+    retry.add_stored_part(0)
+
+    with pytest.raises(StoreAccessError, match="cannot write"):
+        retry.finish_attempt(1)
 
 
 @pytest.mark.parametrize("observations", [[], [replace(LIBRARY, value="2.1")]])

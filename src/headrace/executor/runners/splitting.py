@@ -9,8 +9,10 @@ Markers among the output segments tell the writer which segments have which unit
 import hashlib
 import logging
 import math
+import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import chain, islice, pairwise
 from typing import Any, NamedTuple
 
@@ -116,6 +118,15 @@ def _try_digest_row(kind: str, row: Row) -> _RowDigest | None:
     return digest
 
 
+def _read_file_stamp(row: Row) -> tuple[int, int] | None:
+    """Return the version of the local file at the row's "uri", which the stage may open itself."""
+    if isinstance(uri := row.get("uri"), str) and uri.startswith("/"):
+        with suppress(OSError, ValueError):
+            status = os.stat(uri)
+            return status.st_size, status.st_mtime_ns
+    return None
+
+
 class InputSplitter:
     """Runs the splittable stage at `offset` of an executor's chain.
 
@@ -175,11 +186,12 @@ class InputSplitter:
         """Return the output that this executor computes for `row`, and queue the rest."""
         if self._instance.split is not None:
             is_splittable = self._is_whole_input and not self._options.is_unsplit
-            return self._run_rows(self._call_split_function(row) if is_splittable else [row])
-        plan_split = getattr(self._instance.function, "plan_split", None)
-        if plan_split and not self._options.is_unsplit:
+            return self._call_split_function(row) if is_splittable else self._run_rows([row])
+        decoder: Any = self._instance.function
+        # A subclass that only inherits the method may compute its rows from all earlier ones.
+        if "plan_split" in vars(type(decoder)) and not self._options.is_unsplit:
             is_needed = self._is_whole_input or self._task.min_part_count > 1
-            if is_needed and (split := plan_split(row)):
+            if is_needed and (split := decoder.plan_split(row)):
                 return self._run_rows(self._divide_units(row, split))
         if self._stage.is_deterministic and self._stores_parts:
             return self._resume_pass(row)
@@ -192,24 +204,24 @@ class InputSplitter:
         self._context.status.begin_step(self._offset)
         self._instance.activate_classes()
 
-    def _call_split_function(self, row: Row) -> list[Row]:
-        """Return at most one row to run here."""
+    def _call_split_function(self, row: Row) -> Rows:
+        """The stage never gets `row` afterwards, since `split` may have changed its values."""
+        rows, digest = [], _RowDigest(f"split {_read_file_stamp(row)}")
         split_rows = self._iterate_split_rows(row)
         first_rows = list(islice(split_rows, 2))
         if len(first_rows) < 2:
-            return first_rows
-        rows, digest = [], _RowDigest("split")
+            return self._run_rows(first_rows)
         limit_bytes = self._context.config.budget_bytes // _SPLIT_BUDGET_DIVISOR
         for split_row in chain(first_rows, split_rows):
             rows.append(split_row)
             digest.add_row(split_row)
             if digest.size_bytes > limit_bytes:
                 self._warn_of_large_rows(limit_bytes)
-                return [row]
+                return self._run_stage(chain(rows, first_rows[len(rows) :], split_rows))
         text = digest.format_digest()
         ranges = plan_ranges(np.ones(len(rows)), self._select_stored_ranges(text))
         self._queue_parts(ranges, lambda start, stop: rows[start:stop], text)
-        return []
+        return iter(())
 
     def _iterate_split_rows(self, row: Row) -> Iterator[Row]:
         assert self._instance.split is not None
@@ -221,7 +233,7 @@ class InputSplitter:
         if not self._has_warned:
             self._has_warned = True
             logger.warning(
-                "stage %r runs an input unsplit, because the rows from split= exceed %s together. "
+                "stage %r stores no parts of an input whose rows from split= exceed %s together. "
                 "Yield rows that refer to the data, as with fetch(mode='file').",
                 self._stage.name,
                 format_size(limit_bytes),

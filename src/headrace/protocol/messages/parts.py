@@ -40,3 +40,5 @@ class RejectedParts(Struct, frozen=True, tag=True, array_like=True):
     """The result of an attempt that must start again without `parts`, or else unsplit."""
 
     parts: tuple[PartId, ...] = ()
+    # Only this writer cannot read them, so they remain for other attempts.
+    may_be_intact: bool = False

@@ -1,6 +1,6 @@
 """The writer's side of stored parts: it uploads whole parts, and downloads those of a retry.
 
-A part that is not stored or cannot be read is computed again, so no failure here fails a job.
+A part that is not stored or cannot be read is computed again, and fails no input.
 """
 
 import io
@@ -22,7 +22,7 @@ from headrace.batch.sequence import SegmentPath
 from headrace.errors import StorageError
 from headrace.protocol.messages.executor import PartsRejected, PartStored, SetPartScope
 from headrace.protocol.messages.parts import PartId, PartMarker, RejectedParts
-from headrace.storage.failures import retry_while_unavailable
+from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, retry_while_unavailable
 from headrace.storage.threads import SmallStackPool
 from headrace.table.commit.job_marker import MarkerCheck
 from headrace.table.delta.table_store import TableStore
@@ -52,6 +52,10 @@ _THREAD_COUNT = 4
 _MAX_UPLOAD_COUNT = 4 * _THREAD_COUNT
 # How soon parts are examined again that had to wait for a thread or for the writer's time.
 _POLL_INTERVAL_S = 0.25
+
+
+class _ScratchLimitError(OSError):
+    pass
 
 
 @dataclass(slots=True)
@@ -150,10 +154,10 @@ class PartCache:
             is_loaded = all(download.result.done() for download in reversed(state.downloads))
             if (assembly := self._reassembler.get_assembly(attempt_id)) is None:
                 self.discard_attempt(attempt_id)
-            elif is_loaded and (parts := self._list_unusable_parts(state)):
+            elif is_loaded and (result := self._find_unusable_parts(state)):
                 self.discard_attempt(attempt_id)
                 self._reassembler.drop_attempt(attempt_id)
-                self._events.put_event(PartsRejected(attempt_id, RejectedParts(tuple(parts))))
+                self._events.put_event(PartsRejected(attempt_id, result))
             elif is_loaded and state.is_whole:
                 self._reassembler.take_assembly(attempt_id)
                 for item in state.downloads:
@@ -181,23 +185,27 @@ class PartCache:
             return False
         return bool(state.markers) and state.examined_counts != _count_progress(state, assembly)
 
-    def _list_unusable_parts(self, state: _SplitAttempt) -> list[PartId]:
+    def _find_unusable_parts(self, state: _SplitAttempt) -> RejectedParts | None:
         """Return the parts that are unreadable, or rest on files that the job has not accepted.
 
         A new coordinator accepts files only as stages read them, so that waits for `is_whole`.
         """
-        parts = [download.part for download in state.downloads if download.result.exception()]
-        if parts or not state.is_whole:
-            return parts
+        errors = {item.part: e for item in state.downloads if (e := item.result.exception())}
+        lost_error_types = (ObjectNotFoundError, DamagedPartError)
+        if parts := tuple(p for p, error in errors.items() if isinstance(error, lost_error_types)):
+            return RejectedParts(parts)
+        if errors or not state.is_whole:
+            return RejectedParts(tuple(errors), may_be_intact=True) if errors else None
         accepted = {item.key: item for item in self.scope.observations}
-        return [
+        parts = tuple(
             download.part
             for download in state.downloads
             if not all(
                 item.key in accepted and accepted[item.key].agrees_with(item)
                 for item in download.result.result().observations
             )
-        ]
+        )
+        return RejectedParts(parts) if parts else None
 
     def _store_parts(self, state: _SplitAttempt, assembly: Assembly) -> None:
         for indexes in _group_whole_parts(state.markers, assembly):
@@ -256,14 +264,17 @@ class PartCache:
                 with file_path.open("wb") as file:
                     shutil.copyfileobj(source, file, MIB)
             return read_part_file(file_path, path)
-        except (StorageError, OSError, DamagedPartError) as error:
-            logger.warning("the stored part %s is computed again: %s", path, error)
+        except (StorageError, DamagedPartError, _ScratchLimitError) as error:
+            logger.warning("cannot use the stored part %s: %s", path, error)
+            raise
+        except OSError as error:  # The disk is at fault, and another worker can use the part.
+            self._events.put_failure(StoreAccessError(f"cannot write {file_path}: {error}"))
             raise
 
     def _reserve_space(self, file_path: Path, size_bytes: int) -> None:
         with self._lock:
             if sum(self._file_sizes.values()) + size_bytes > self._reassembler.free_scratch_bytes:
-                raise OSError("the worker's scratch limit leaves no room for it")
+                raise _ScratchLimitError("the worker's scratch limit leaves no room for it")
             self._file_sizes[file_path] = size_bytes
 
     def _delete_file(self, file_path: Path, _: object = None) -> None:

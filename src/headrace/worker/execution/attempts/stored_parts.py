@@ -71,6 +71,8 @@ class PartRelay:
                 self._flow.uncached_positions.add(attempt.position)
             else:
                 self._rejected_positions.add(attempt.position)
+            if result.may_be_intact:
+                continue
             rejected_parts = result.parts or record.stored_parts
             record.stored_parts = tuple(p for p in record.stored_parts if p not in rejected_parts)
             if rejected_parts:
