@@ -142,3 +142,20 @@ def test_large_cluster_lengthens_heartbeat_and_bundle_intervals(worker_count, ex
     first_id, *_ = connect_workers(cluster, "worker", worker_count)
     assignment = get_assignment(cluster, first_id)
     assert (assignment.heartbeat_interval_s, assignment.min_bundle_age_s) == expected_intervals_s
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "crash_count", "expected_indexes"),
+    [(4, 1, set()), (4, 2, {2}), (100, 4, set()), (100, 5, {2})],
+)
+def test_all_workers_learn_of_a_stage_that_crashes_often(
+    worker_count, crash_count, expected_indexes
+):
+    cluster = start_cluster(100, "")
+    worker_ids = connect_workers(cluster, "worker", worker_count)
+
+    for worker_id in worker_ids[:crash_count]:
+        cluster.send_heartbeat(worker_id, crash_counts={2: 1})
+    cluster.advance_time(1)
+
+    assert get_assignment(cluster, worker_ids[-1]).crashing_indexes == expected_indexes

@@ -288,3 +288,23 @@ def test_poll_mode_measures_resident_bytes_of_the_whole_tree():
         supervisor.call_function(executor, lambda: retain(map_private(500 * MIB)))
 
         supervisor.wait_until(lambda: executor.measure_heap() == approximate_size(expected_bytes))
+
+
+def test_low_priority_applies_to_all_threads_and_any_of_them_counts_as_running(
+    supervisor, executor
+):
+    def start_spinning_thread():
+        def spin():
+            while True:
+                pass
+
+        (thread := threading.Thread(target=spin, daemon=True)).start()
+        return thread.native_id
+
+    thread_id = supervisor.call_function(executor, start_spinning_thread)
+    supervisor.wait_until(lambda: executor.sample_activity() == "sleeping")
+
+    executor.lower_priority()
+
+    assert [os.getpriority(os.PRIO_PROCESS, key) for key in (executor.pid, thread_id)] == [19, 19]
+    supervisor.wait_until(lambda: executor.sample_activity() == "running")

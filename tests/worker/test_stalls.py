@@ -86,3 +86,34 @@ def test_heartbeat_names_the_position_of_the_stalled_input():
 
     assert heartbeats[0].stalled_positions == ()
     assert heartbeats[-1].stalled_positions == (second.segments[0].position,)
+
+
+def test_wait_for_credit_does_not_count_as_a_finished_step(pools):
+    monitor, (executor,) = pools[1].monitor, pools[1].executors
+    monitor.counters.batch_count = 1
+    for _ in range(100):
+        executor.record_sample(ExecutorSample(ExecutorStatus(1, BLOCKED), MIB, "sleeping"), 1.0)
+    executor.record_block(0)
+    monitor.finish_step(executor)
+
+    executor.status, executor.step_s = ExecutorStatus(2, 0, 2, 1), 17
+
+    assert monitor.is_stalled(executor)
+
+
+@pytest.mark.parametrize(
+    ("has_low_priority", "process_state", "expected_s", "expected_computing"),
+    [(False, "running", 10, True), (True, "running", 1, True), (True, "sleeping", 10, False)],
+)
+def test_waits_for_a_core_count_against_the_timeout_only_at_the_normal_priority(
+    pools, has_low_priority, process_state, expected_s, expected_computing
+):
+    (executor,) = pools[1].executors
+    executor.has_low_priority = has_low_priority
+
+    for index in range(11):
+        sample = ExecutorSample(ExecutorStatus(1, 0), MIB, process_state, cpu_s=index / 10)
+        executor.record_sample(sample, 1.0)
+
+    assert executor.step_s == pytest.approx(expected_s)
+    assert executor.is_computing == expected_computing

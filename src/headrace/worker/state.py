@@ -211,7 +211,7 @@ class WorkerState:
             case control.AssignPeers():
                 self._set_call_limits(event.call_limits, event.disabled_indexes)
                 self._context.transient_errors = event.transient_errors
-                self._suspects.cluster_indexes = event.crashing_indexes
+                self._suspects.crashing_indexes = event.crashing_indexes
                 self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
                 self._bundles.set_schema(event.schema)
@@ -356,7 +356,7 @@ class WorkerState:
                 is_flushing=self._bundles.is_flushing and not self._lease_buffer.unstarted,
                 stalled_positions=tuple(stalled_indexes),
                 stalled_stage_indexes=tuple(stalled_indexes.values()),
-                crashing_indexes=self._suspects.list_crashing_indexes(),
+                crash_counts=self._suspects.count_crashes(),
                 waiting_positions=self._lease_buffer.report_waiting_positions(),
                 gains=self._pool_set.get_gains(),
             )

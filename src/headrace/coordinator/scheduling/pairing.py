@@ -27,8 +27,8 @@ DYNAMIC_PAIR_TIMEOUT_S = 5.0
 # so they take a constant share of the CPU however many workers join or leave.
 IMMEDIATE_UPDATE_WORKER_COUNT = 32
 UPDATE_DELAY_PER_WORKER_S = 0.0005
-# If a smaller share of a stage's workers has recently lost an executor, few spares would be used.
-_MIN_CRASHING_SHARE = 0.05
+# After fewer recent crashes, few spare executors would be used.
+_MIN_CRASH_COUNT, _MIN_CRASHES_PER_WORKER = 2, 0.05
 
 
 class Pairing:
@@ -171,9 +171,16 @@ class Pairing:
                 self._outbox.send_message(worker_id, assignment)
 
     def _find_crashing_indexes(self) -> frozenset[int]:
-        counts = Counter(i for item in self._heartbeats.values() for i in item.crashing_indexes)
+        counts = Counter[int]()
+        for heartbeat in self._heartbeats.values():
+            if heartbeat.crash_counts:
+                counts.update(heartbeat.crash_counts)
         workers = self._membership.workers_by_stage
-        return frozenset(i for i in counts if counts[i] >= _MIN_CRASHING_SHARE * len(workers[i]))
+        return frozenset(
+            index
+            for index, count in counts.items()
+            if count >= max(_MIN_CRASH_COUNT, _MIN_CRASHES_PER_WORKER * len(workers[index]))
+        )
 
     def _expire_pairs(self, pairs: dict[str, dict[str, float]], time_s: float) -> bool:
         """Remove the pairs that are too old or lack a member; return whether there were any."""

@@ -126,8 +126,8 @@ class Heartbeat(RunMessage):
     # Inputs whose current call seems to hang on this worker, and the stage index of each.
     stalled_positions: tuple[int, ...] = ()
     stalled_stage_indexes: tuple[int, ...] = ()
-    # The stages that have recently lost an executor to a crash or a hang on this worker.
-    crashing_indexes: frozenset[int] = frozenset()
+    # By stage index: how often rows that were no suspects have recently crashed or stalled a slot.
+    crash_counts: dict[int, int] = {}
     gains: PlanGains | None = None
     # Inputs that will not start before the next heartbeat, and so cannot have killed the worker.
     waiting_positions: BitMap | None = None
@@ -382,7 +382,7 @@ class AssignPeers(RunMessage):
     # A stage has only workers that await their check. Rows that wait for it would block those
     # checks, so all attempts but replays start again afterwards.
     is_paused: bool = False
-    # The stages that are in `Heartbeat.crashing_indexes` so often that a spare executor pays.
+    # The stages that have so many `Heartbeat.crash_counts` that each slot needs a spare executor.
     crashing_indexes: frozenset[int] = frozenset()
 
 

@@ -35,6 +35,8 @@ class Segment(Struct, array_like=True, gc=False):
     first_row_index: int | None = None
     # One of its rows may crash or stall an executor of its current stage.
     is_suspect: bool = False
+    # If it is a suspect for sharing a call with that row: the id of the executor that made it.
+    suspect_batch_id: int = 0
     # Only in a segment without rows.
     marker: PartMarker | None = None
 

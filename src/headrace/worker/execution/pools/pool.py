@@ -69,8 +69,9 @@ class Pool(ABC):
         self.suspects = SuspectQueue(stage_indexes)
         if not (self.is_writer or self.is_concurrent or self.is_reordered):
             flow.suspect_queues[self.stage_index] = self.suspects
-        # When a crash or a hang last cost it an executor, and when a spare may start.
-        self.loss_time_s = self.next_spare_s = -math.inf
+        # By executor id: when rows that were no suspects crashed or stalled it, if it had a slot.
+        self.crash_times_s: dict[int, float] = {}
+        self.next_spare_s = -math.inf
         # Whether rows are certain to arrive, so that executors start before they do.
         self.expects_rows = self.is_writer or bool(self.stages[0].resources)
         self.layout = SlotLayout(context.spec, self.stages[0], context.stages)
@@ -192,7 +193,8 @@ class Pool(ABC):
     def needs_executor(self) -> bool:
         if not self.executors:
             is_first = self.expects_rows and not self._has_started
-            return self.is_writer or ((is_first or bool(self.queue)) and not self.is_throttled)
+            has_rows = bool(self.queue or (self.suspects and self.layout.slot_count))
+            return self.is_writer or ((is_first or has_rows) and not self.is_throttled)
         max_count = min(self.plan.executor_count, self._executor_limit.value)
         if len(self.executors) >= max_count or self._pools[0].is_throttled:
             return False
@@ -218,6 +220,23 @@ class Pool(ABC):
         self.executors.append(executor)
         self._has_started = True
         return executor
+
+    def record_crash(self, executor: ExecutorState) -> None:
+        if self.layout.slot_count and executor.tasks and not executor.has_suspect:
+            self.crash_times_s.setdefault(executor.executor_id, self.context.now_s)
+
+    def clear_suspects(self, batch_id: int) -> None:
+        """Return the other suspects of a batch to the queue, because its culprit is found."""
+        attempt_ids = {
+            segment.attempt_id
+            for segment in self.suspects
+            if segment.suspect_batch_id == batch_id
+            and segment.position not in self.flow.suspect_indexes
+        }
+        segments = self.suspects.remove_attempts(attempt_ids)
+        for segment in segments:
+            segment.is_suspect &= segment.suspect_batch_id != batch_id
+        self.flow.requeue_segments(self.stage_index, segments)
 
     def add_spare(self, slot_index: int) -> ExecutorState:
         spare = ExecutorState(self.context.generate_id(), self.stage_index, slot_index)
@@ -249,7 +268,7 @@ class Pool(ABC):
         for executors in (self.executors, self.detached, self.spares):
             if executor in executors:
                 executors.remove(executor)
-        if executor.is_spare:
+        if executor.is_spare and not executor.is_retiring:
             delay_s = _SPARE_BACKOFF_FACTOR * max(1.0, self.monitor.meter.start_s)
             self.next_spare_s = self.context.now_s + delay_s
         self.monitor.remove_executor(executor)

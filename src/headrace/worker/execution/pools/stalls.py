@@ -78,7 +78,7 @@ class StallHandler:
         if not pool.layout.slot_count:
             return True
         if is_overdue := pool.monitor.is_overdue(executor):
-            pool.loss_time_s = self._context.now_s
+            pool.record_crash(executor)
         spares = [spare for spare in pool.spares if spare.slot_index == executor.slot_index]
         return is_overdue and any(spare.is_ready for spare in spares)
 

@@ -137,7 +137,7 @@ class Supervision:
         segments = [item for item in executor.list_segments() if item.attempt_id in attempt_ids]
         dependent_ids = pool.find_dependent_attempts(executor)
         for segment in segments:
-            segment.is_suspect = True
+            segment.is_suspect, segment.suspect_batch_id = True, executor.executor_id
             if segment.attempt_id in dependent_ids or segment.position in flow.isolated_positions:
                 flow.suspect_indexes[segment.position] = pool.stage_index
         flow.isolated_positions.update(segment.position for segment in segments)
@@ -450,12 +450,14 @@ class Supervision:
             if self.get_pool(executor).runs_user_code:
                 self.fail_input(executor, "killed", "ExecutorKilled", problem)
             return
-        if executor.tasks:
-            self.get_pool(executor).loss_time_s = self._context.now_s
-        if not (
-            self._unbatch_inputs(executor)
-            or self.fail_input(executor, "crash", "ExecutorCrashed", problem)
-        ):
+        pool = self.get_pool(executor)
+        pool.record_crash(executor)
+        if self._unbatch_inputs(executor):
+            return
+        for segment in executor.list_segments():
+            if segment.suspect_batch_id and segment.attempt_id == executor.status.attempt_id:
+                pool.clear_suspects(segment.suspect_batch_id)
+        if not self.fail_input(executor, "crash", "ExecutorCrashed", problem):
             message = f"stage {self.get_stage_name(executor)!r} {problem}"
             executor.record_fault(ExecutorFault(message, is_crash=True))
 

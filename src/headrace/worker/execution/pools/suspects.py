@@ -12,8 +12,8 @@ from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.execution.pools.supervision import Supervision
 
-# A stage keeps its spares for this long after it has lost an executor.
-_LOSS_MEMORY_S = 600.0
+# How long a crash counts as recent.
+_CRASH_MEMORY_S = 600.0
 # The plan follows the start of a spare within this time.
 _START_INTERVAL_S = 0.5
 
@@ -29,20 +29,26 @@ class SuspectScheduler:
         self._supervision = supervision
         self._next_start_s = 0.0
         # `AssignPeers.crashing_indexes`.
-        self.cluster_indexes: frozenset[int] = frozenset()
+        self.crashing_indexes: frozenset[int] = frozenset()
 
-    def list_crashing_indexes(self) -> frozenset[int]:
-        """Return the value of `Heartbeat.crashing_indexes`."""
-        start_s = self._context.now_s - _LOSS_MEMORY_S
-        return frozenset(p.stage_index for p in self._slot_pools if p.loss_time_s > start_s)
+    def count_crashes(self) -> dict[int, int]:
+        """Return the value of `Heartbeat.crash_counts`."""
+        start_s = self._context.now_s - _CRASH_MEMORY_S
+        for pool in self._slot_pools:
+            pool.crash_times_s = {k: v for k, v in pool.crash_times_s.items() if v > start_s}
+        return {p.stage_index: len(p.crash_times_s) for p in self._slot_pools if p.crash_times_s}
 
     def handle_tick(self) -> None:
-        """Start the spares that are missing, and stop them once the stage no longer needs any."""
-        indexes = self.list_crashing_indexes() | self.cluster_indexes
+        """Start the spares that are missing, and retire them once the stage needs none."""
         for pool in self._slot_pools:
-            if not (pool.stage_index in indexes or pool.suspects):
-                for spare in list(pool.spares):
-                    self._supervision.stop_executor(spare)
+            if not (
+                pool.stage_index in self.crashing_indexes
+                or pool.suspects
+                or pool.is_suspect_next
+                or any(e.is_stalled or e.has_suspect for e in pool.executors)
+            ):
+                for spare in pool.spares:
+                    spare.retire()
             elif self._context.now_s >= self._next_start_s and (
                 executor := self._find_uncovered_executor(pool)
             ):
@@ -63,7 +69,7 @@ class SuspectScheduler:
         if pool.layout.slot_count:
             if pool.is_ending and not pool.queue:
                 return not running_count
-            is_loading = any(not spare.is_ready for spare in pool.spares)
+            is_loading = not (pool.executors and all(spare.is_ready for spare in pool.spares))
             return not (running_count or is_loading or self._find_uncovered_executor(pool))
         # One further executor must fit, so that the next rows preempt no suspect.
         heap_bytes = pool.monitor.profile.heap_bytes
@@ -76,23 +82,30 @@ class SuspectScheduler:
 
     def _find_uncovered_executor(self, pool: Pool) -> ExecutorState | None:
         """Return an executor whose slot needs a spare that fits. Suspects need one more in all."""
-        context, counts = self._context, Counter(spare.slot_index for spare in pool.spares)
-        executors = [e for e in pool.executors if not e.is_retiring]
-        size_bytes = pool.monitor.meter.peak_heap_bytes + pool.library_reserve_bytes
+        context, monitor = self._context, pool.monitor
         if (
-            not any(e.is_ready for e in (*executors, *pool.spares))
+            not (pool.counters.executor_s and pool.call_limit)  # The size of a model is unknown.
             or context.now_s < pool.next_spare_s
             or context.is_draining
             or self._pools[0].is_throttled
-            or not pool.call_limit
-            or not self._has_room(size_bytes)
+            or not self._has_room(monitor.meter.peak_heap_bytes + pool.library_reserve_bytes)
         ):
             return None
+        is_crashing = pool.stage_index in self.crashing_indexes
+        may_detach = not pool.stages[0].max_concurrency
+        executors = [executor for executor in pool.executors if not executor.is_retiring]
+        # By slot index: the spares beyond the one that a slot may need for itself.
+        counts = Counter(spare.slot_index for spare in pool.spares)
+        counts.subtract(
+            e.slot_index
+            for e in executors
+            if is_crashing or (may_detach and e.is_stalled and monitor.is_overdue(e))
+        )
         executor = min(
             executors, key=lambda e: (counts[e.slot_index], not e.is_stalled), default=None
         )
-        needs_another = bool(pool.suspects) and counts.total() <= len(executors)
-        return executor if executor and (needs_another or not counts[executor.slot_index]) else None
+        needs_another = bool(pool.suspects) and not (pool.is_ending or counts.total() > 0)
+        return executor if executor and (needs_another or counts[executor.slot_index] < 0) else None
 
     def _has_room(self, size_bytes: float) -> bool:
         """Return whether `size_bytes` fit beside the heaps that the plan needs, and the rows."""

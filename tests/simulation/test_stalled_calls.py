@@ -1,0 +1,108 @@
+"""Hangs, slow calls and crashes of a model hold up no other input. Invariants hold at each step."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.units import MIB
+from headrace.worker.commands import LowerPriority, StartExecutor
+from simulation.churn.scenario import ChurnScenario, ChurnWorkload
+from simulation.clock import Clock
+from simulation.cluster import Cluster
+from simulation.runner import run_seed
+from simulation.scenario import InputProfile, generate_scenario
+
+pytestmark = pytest.mark.slow
+
+DECODER, MODEL = 0, 1
+TIMEOUT_S = 120
+
+
+class RecordingClock(Clock):
+    def __init__(self):
+        super().__init__(1, None)
+        self.commands = []
+
+    def record_step(self, name, events, commands):
+        super().record_step(name, events, commands)
+        self.commands += [c for c in commands if isinstance(c, StartExecutor | LowerPriority)]
+
+
+class Job:
+    """Two workers with 40 s of the model's time each."""
+
+    def __init__(self, defects, memory_bytes=512 * MIB, **options):
+        defaults = {"worker_count": 2, "work_s": 40, "input_s": 1, "load_s": 3, "churn_share": 0}
+        workload = ChurnWorkload(defects=defects, timeout_s=TIMEOUT_S, **defaults | options)
+        self.clock = RecordingClock()
+        self.scenario = scenario = ChurnScenario(workload, self.clock.random)
+        scenario.workers = [replace(spec, memory_bytes=memory_bytes) for spec in scenario.workers]
+        self._cluster = Cluster(self.clock, scenario)
+
+    def commit_valid_inputs(self):
+        """Return the time at which all valid inputs have an output."""
+        valid_count = sum(profile.defect is None for profile in self.scenario.inputs)
+        return self._run_until(lambda: len(self._cluster.world.table.outputs) == valid_count)
+
+    def finish(self):
+        return self._run_until(lambda: self._cluster.has_succeeded)
+
+    def count_starts(self):
+        starts = [c for c in self.clock.commands if isinstance(c, StartExecutor)]
+        return Counter(self.scenario.stages.index(command.stages[0]) for command in starts)
+
+    def _run_until(self, is_done):
+        while not is_done():
+            self.clock.run_next_timer()
+            assert self.clock.now_s < 10 * TIMEOUT_S
+        return self.clock.now_s
+
+
+@pytest.mark.parametrize("is_computing", [False, True], ids=["sleeping", "spinning"])
+def test_more_hangs_than_fit_in_the_budget_delay_no_valid_input_until_a_timeout(is_computing):
+    job = Job((("hang", DECODER),) * 36, is_decoder_computing=is_computing)
+
+    assert job.commit_valid_inputs() < TIMEOUT_S
+
+    assert any(isinstance(item, LowerPriority) for item in job.clock.commands) == is_computing
+    job.finish()
+
+
+def test_hangs_that_fit_in_the_budget_are_confirmed_beside_their_first_attempts():
+    job = Job((("hang", DECODER),) * 10, memory_bytes=1024 * MIB)
+
+    last_output_s = job.commit_valid_inputs()
+
+    assert job.finish() < last_output_s + TIMEOUT_S + 60
+
+
+def test_hanging_model_calls_delay_no_valid_input_until_a_timeout():
+    job = Job((("hang", MODEL),) * 2, memory_bytes=1024 * MIB)
+
+    assert job.commit_valid_inputs() < TIMEOUT_S
+
+    job.finish()
+
+
+@pytest.mark.parametrize(("crash_count", "max_unused_count"), [(1, 0), (4, 4)])
+def test_input_that_crashes_the_model_costs_three_loads(crash_count, max_unused_count):
+    job = Job((("crash", MODEL),) * crash_count)
+
+    job.finish()
+
+    assert job.count_starts()[MODEL] <= 2 + 3 * crash_count + max_unused_count
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_drawn_job_with_slow_valid_calls_has_the_right_outcomes(seed):
+    random = Random(seed)
+    scenario = generate_scenario(random)
+    scenario.stages = [replace(stage, timeout_s=40) for stage in scenario.stages]
+    for _ in range(12):
+        scenario.inputs.append(InputProfile(row_count=random.choice([1, 2])))
+    for profile in random.sample(scenario.inputs[-9:], 2):
+        profile.row_s, profile.row_count = random.choice([18, 25]), 1
+
+    run_seed(seed, scenario=scenario)
