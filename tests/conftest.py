@@ -16,6 +16,28 @@ from tests.support.programs import require_program
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("untimed")
 
+# These tests start clusters or servers, or run hundreds of seeds.
+INTEGRATION_PATHS = (
+    *("budget/", "cli/", "client/", "dashboard/", "end_to_end/", "examples/", "export/", "faults/"),
+    *("coordinator/test_server.py", "simulation/test_seeds.py"),
+)
+INTEGRATION_FIXTURES = {"minio", "connect_emulator", "gs_emulator", "az_emulator"}
+# One of each kind remains in the default run.
+SMOKE_PATHS = (
+    "budget/test_isolation.py",
+    "end_to_end/test_main_job.py",
+    "faults/test_coordinator.py",
+)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        path = item.nodeid.removeprefix("tests/")
+        has_server = not INTEGRATION_FIXTURES.isdisjoint(item.fixturenames)
+        if (has_server or path.startswith(INTEGRATION_PATHS)) and not path.startswith(SMOKE_PATHS):
+            item.add_marker("integration")
+
 
 @pytest.fixture(scope="session", autouse=True)
 def isolated_environment():
