@@ -193,6 +193,7 @@ def _describe_counts(status: JobStatus) -> str:
         "remaining": status.remaining_count,
         "of them await their file": status.held_count,
         **{f"held for stage {item.stage}": item.held_input_count for item in status.open_circuits},
+        "shards to index": status.unscanned_count,
         "files rewritten": status.finished_rewrite_count,
         "files to rewrite": status.pending_rewrite_count,
     }

@@ -30,6 +30,7 @@ _JOB_METRICS = [
     ("workers", "worker_count", "Workers that serve the job."),
     ("peak_memory_ratio", "peak_memory_share", "The highest ratio of memory to budget."),
     ("remaining_inputs", "remaining_count", "Inputs without an outcome."),
+    ("unscanned_shards", "unscanned_count", "Shards whose inputs are not all known yet."),
     ("rows_total", "row_count", "Committed output rows."),
     ("elapsed_seconds", "elapsed_s", "Running time."),
     ("eta_seconds", "eta_s", "Estimated time until the job ends."),

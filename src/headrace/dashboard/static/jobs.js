@@ -71,6 +71,7 @@ export function renderJob(job) {
     job.skipped_count && `${formatCount(job.skipped_count)} more had an outcome already`,
     job.duplicate_count && `${formatCount(job.duplicate_count)} duplicates`,
     job.held_count && `${formatCount(job.held_count)} await the rest of their file`,
+    job.unscanned_count && `${formatCount(job.unscanned_count)} shards to index`,
     ...job.open_circuits.map((item) => `${formatCount(item.held_input_count)} held for stage ${item.stage}`),
     job.finished_rewrite_count && `${formatCount(job.finished_rewrite_count)} files rewritten`,
     job.pending_rewrite_count && `${formatCount(job.pending_rewrite_count)} files to rewrite`,

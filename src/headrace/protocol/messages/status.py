@@ -184,8 +184,10 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     # Manifest rows that repeat an earlier row, or whose `unique_by` key belongs to another input.
     duplicate_count: int = 0
     remaining_count: int = 0
-    # Those of the remaining inputs whose new outcome awaits the rest of their file.
+    # Those of the remaining inputs whose new outcome awaits the rest of their file or shard.
     held_count: int = 0
+    # The shards whose samples `input_count` lacks in part or in whole. There is no `eta_s` then.
+    unscanned_count: int = 0
     # The tasks that rewrite files of the table, as far as they are known.
     pending_rewrite_count: int = 0
     finished_rewrite_count: int = 0
