@@ -394,6 +394,19 @@ def test_docstrings_annotations_and_execution_options_do_not_matter():
     )
 
 
+def test_split_function_and_its_values_count():
+    def build_split(count):
+        return lambda row: [row] * count
+
+    splits = [None, build_split(1), build_split(2), lambda row: [], build_split(1)]
+    *others, repeated = [
+        get_fingerprint(hr.from_items([{}]).flat_map(lambda row: [row], split=split))
+        for split in splits
+    ]
+
+    assert [item == repeated for item in others] == [False, True, False, False]
+
+
 def test_seed_of_a_generator_in_an_argument_counts():
     def build(generator):
         return get_fingerprint(hr.from_items([1]).map(lambda row, _: row, fn_args=[generator]))
