@@ -47,6 +47,11 @@ class StreamPosition:
         is_at_start = declared_s <= self._part_start_s + MAX_JITTER_S
         return is_at_start and declared_s + self.offset_s == self.start_s
 
+    def skip_to_repetition(self, declared_s: float) -> None:
+        """If only the part's first packet precedes `declared_s`, move it to that time."""
+        if self.start_s == self._part_start_s + self.offset_s < declared_s + self.offset_s:
+            self.advance_clock(declared_s, self.end_s - self.start_s)
+
     def cancel_gap(self, declared_s: float) -> bool:
         """Step back if that returns to the clock before the last gap, which was then no gap."""
         step_s = self.end_s - declared_s - self.offset_s
@@ -156,6 +161,12 @@ def _pair_with_offsets(
         if packet.dts is not None:
             declared_s = packet.dts * tick_s
             file_end_s = declared_s if file_end_s is None else file_end_s
+            has_same_pts = packet.pts is not None and packet.pts == last_pts.get(
+                packet.stream_index
+            )
+            if has_same_pts and packet.pts == packet.dts and _is_mpeg2_keyframe(packet):
+                # FFmpeg gives the first picture an earlier DTS than a repetition of it.
+                position.skip_to_repetition(declared_s)
             is_repeated = packet.is_keyframe and position.repeats_part_start(declared_s)
             is_repeated &= packet.pts == last_pts.get(packet.stream_index)
             last_pts[packet.stream_index] = packet.pts
@@ -178,6 +189,11 @@ def _pair_with_offsets(
             position.advance_clock(declared_s, (packet.duration or 0) * tick_s)
             file_end_s = max(file_end_s, position.end_s)
         yield packet, round(position.offset_s / tick_s)
+
+
+def _is_mpeg2_keyframe(packet: "av.Packet[Any]") -> bool:
+    context = packet.stream.codec_context if packet.is_keyframe and packet.stream else None
+    return context is not None and context.name in ("mpeg1video", "mpeg2video")
 
 
 def _align_offset(
