@@ -42,7 +42,7 @@ Further independent tests found three more:
 |---|---|---|
 | MPEG-TS with B-frames and a pause of over 10 s was refused | The PTS passes the pause up to two packets before the DTS, and kept the old offset | Such a packet waits, and takes the offset of the time when the DTS reaches it |
 | Bursts of 2 s gave 150 windows for 30 s of audio | The lookahead was 1 s | It lasts to the end of a burst, for up to 10 s |
-| Joined MPEG-TS parts of one frame all had time 0 | An equal timestamp was no step back | A video keyframe that repeats the first timestamps of a part starts a new one. In MPEG-2 the first two frames still share a time |
+| Joined MPEG-TS parts of one frame all had time 0 | An equal timestamp was no step back | A video keyframe that repeats the first timestamps of a part starts a new one. FFmpeg gives the first picture of MPEG-2 an earlier DTS, so there an equal PTS suffices |
 
 A comparison of 2,079 decodes before and after showed two faults of the first versions. Moving the first PTS of a time-lapse froze its time, so a stream that starts with such a packet is left alone. And an equal DTS alone also occurs after a cut in MPEG-PS.
 

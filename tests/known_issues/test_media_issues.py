@@ -70,15 +70,6 @@ def test_complete_jpeg_without_an_end_marker_may_precede_other_bytes(trailer):
 
 
 @pytest.mark.parametrize(
-    "codec", ["libx264", build_xfail_param("mpeg2video", reason="two frames share a time")]
-)
-def test_joined_parts_of_one_frame_have_distinct_times(codec):
-    data = encode_video(build_noise(1), container_format="mpegts", codec=codec) * 10
-
-    assert len(set(list_times(data))) == 10
-
-
-@pytest.mark.parametrize(
     "late_count", [1, build_xfail_param(5, reason="they look like a gap", raises=MediaError)]
 )
 def test_late_timestamps_lose_no_frame(late_count):

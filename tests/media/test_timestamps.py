@@ -404,3 +404,10 @@ def test_time_continues_after_a_pause_in_reordered_video(pause_index, pause_s):
 
     assert list_times(file.getvalue()) == pytest.approx(np.arange(50) / 25)
     assert list_times(file.getvalue(), (0.7, 1.3)) == pytest.approx(np.arange(18, 33) / 25)
+
+
+@pytest.mark.parametrize("codec", ["libx264", "mpeg2video"])
+def test_joined_parts_of_one_frame_have_distinct_times(codec):
+    data = encode_video(build_noise(1), container_format="mpegts", codec=codec) * 10
+
+    assert list_times(data) == pytest.approx([index / 25 for index in range(10)])
