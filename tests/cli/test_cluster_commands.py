@@ -29,7 +29,7 @@ def test_worker_flags_become_worker_options(started_workers, tmp_path):
     arguments = (
         "worker --coordinator 127.0.0.1:1 --memory 1GiB --cpus 3 --resource model=2 --resource "
         "gpu=1 --stages fetch,decode --listen :2 --memory-enforcement poll --no-tls "
-        "--scratch-limit 2GiB --scratch"
+        "--drain-timeout 120 --scratch-limit 2GiB --scratch"
     )
     CliRunner().invoke(main, [*arguments.split(), str(tmp_path)])
 
@@ -44,6 +44,7 @@ def test_worker_flags_become_worker_options(started_workers, tmp_path):
         memory_enforcement="poll",
         scratch_directory=tmp_path,
         scratch_limit_bytes=2 * GIB,
+        drain_timeout_s=120,
     )
     assert started_workers == [expected_options]
 
@@ -55,6 +56,8 @@ def test_worker_flags_become_worker_options(started_workers, tmp_path):
         ("--memory 16", "budget of 16 B is too small"),
         ("--resource model", "expected NAME=COUNT"),
         ("--resource model=1,model=2", "given twice"),
+        ("--drain-timeout -1", "--drain-timeout must be"),
+        ("--drain-timeout nan", "--drain-timeout must be"),
         ("--stages ,", "such as fetch,decode"),
     ],
 )

@@ -283,6 +283,17 @@ def test_later_job_exchanges_another_worker_once_the_remaining_one_has_had_a_rou
     assert partition_workers(cluster) == has_route
 
 
+def test_later_job_exchanges_the_same_worker_twice():
+    cluster = start_two_jobs()
+    initial_ids = list_worker_ids(cluster, RUN_ID)
+    for position in range(2):
+        assert partition_workers(cluster)
+        commit_input(cluster, position)
+    assert list_worker_ids(cluster, RUN_ID) == initial_ids
+
+    assert partition_workers(cluster)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("decoder_load", "required_count", "expected_count", "max_move_count"),

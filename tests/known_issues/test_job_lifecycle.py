@@ -1,4 +1,4 @@
-"""Open bugs of drains and of the exchange of workers."""
+"""An open bug of drains."""
 
 import os
 import signal
@@ -9,15 +9,8 @@ import pytest
 
 import headrace as hr
 from headrace.table.maintenance.compaction import compact_table
-from tests.support.coordinator_harness import RUN_ID
 from tests.support.fault_cluster import TIMEOUT_S, FaultCluster
 from tests.support.fault_node import send_signal
-from tests.support.worker_exchange import (
-    commit_input,
-    list_worker_ids,
-    partition_workers,
-    start_two_jobs,
-)
 
 
 @pytest.mark.slow
@@ -54,18 +47,3 @@ def test_replacements_survive_a_slow_rewrite_a_drain_and_a_restart(tmp_path):
         cluster.add_worker("write").start_process()
 
         cluster.wait_until(lambda: job.get_status().committed_count >= held_count, timeout_s=8)
-
-
-@pytest.mark.xfail(
-    reason="an exchanged worker may still be isolated", strict=True, raises=pytest.fail.Exception
-)
-def test_later_job_exchanges_the_same_worker_twice():
-    cluster = start_two_jobs()
-    initial_ids = list_worker_ids(cluster, RUN_ID)
-    for position in range(2):
-        assert partition_workers(cluster)
-        commit_input(cluster, position)
-    assert list_worker_ids(cluster, RUN_ID) == initial_ids
-
-    if not partition_workers(cluster):
-        pytest.fail("the job has no route")

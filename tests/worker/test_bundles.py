@@ -2,10 +2,13 @@
 
 import pytest
 
-from headrace.protocol.messages.executor import BundleWritten
+from headrace.protocol.messages.executor import BundleWritten, RunTask
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.segment import Segment
+from headrace.protocol.status_cell import ExecutorStatus
 from headrace.table.writing.bundles import build_bundle
+from headrace.units import MIB
+from headrace.worker.events import ExecutorSample
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.execution.attempts.bundles import BundleTracker
 
@@ -74,3 +77,46 @@ def test_wait_for_memory_does_not_count_towards_a_stall(pools):
         stalled_flags.append(tracker.is_writer_stalled)
 
     assert stalled_flags == [False, False, True]
+
+
+@pytest.mark.parametrize(("size_bytes", "expected_s"), [(MIB, 40), (100 * MIB, 0)])
+def test_writer_cannot_deliver_unless_the_size_explains_its_stall(pools, size_bytes, expected_s):
+    pool = pools[-1]
+    context, flow = pool.context, pool.flow
+    tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
+    pool.dispatch_listener([Segment(1, 1, "a", (), 1, 0, size_bytes)])
+    tracker.close_bundle_if_due(is_ending=False, expects_rows=False)
+
+    context.now_s += 40
+
+    assert (tracker.measure_undelivered_time(), tracker.awaits_disk) == (expected_s, False)
+
+
+@pytest.mark.parametrize("awaits_store", [False, True])
+def test_writer_that_takes_no_rows_cannot_deliver_although_no_input_is_whole(pools, awaits_store):
+    pool = pools[-1]
+    context, flow, writer = pool.context, pool.flow, pool.executors[0]
+    tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
+    writer.add_task(RunTask(1, [Segment(1, 1, "a", (0,), 1, 0, 0)], 1))
+    status = ExecutorStatus(step=1, activity=0, awaits_store=awaits_store)
+
+    for elapsed_s in (0, 40):
+        writer.record_sample(ExecutorSample(status, 0, "sleeping"), elapsed_s)
+        tracker.handle_tick(elapsed_s)
+
+    assert (tracker.measure_undelivered_time(), tracker.awaits_disk) == (40, not awaits_store)
+
+
+@pytest.mark.parametrize(("min_age_s", "expected_s"), [(1, 5), (16, 17)])
+def test_bundle_closes_at_the_assigned_age_within_the_limit_of_files(pools, min_age_s, expected_s):
+    pool = pools[-1]
+    context, flow = pool.context, pool.flow
+    tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
+    tracker.min_age_s, tracker.max_age_s, context.now_s = min_age_s, 4, 3600
+    pool.dispatch_listener([Segment(1, 1, "a", (), 1, 0, 0)])
+
+    while not tracker.is_uploading:
+        context.now_s += 1
+        tracker.close_bundle_if_due(is_ending=False, expects_rows=True)
+
+    assert context.now_s == 3600 + expected_s

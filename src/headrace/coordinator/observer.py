@@ -62,6 +62,8 @@ class RunObserver:
             heartbeat.logs = [item for item in heartbeat.logs if OUTAGE_NOTICE not in item.text]
         elif heartbeat.is_writer_stalled or heartbeat.overdue_upload_s:
             text = f"the output store does not answer worker {worker_id}"
+            if heartbeat.awaits_disk:
+                text = f"the writer of worker {worker_id} is waiting for its disk"
             report_outage(self._history, text, heartbeat.overdue_upload_s)
         silent_ids = [] if self._has_stale_links(worker_id, time_s) else heartbeat.silent_worker_ids
         for peer_id in heartbeat.unreachable_worker_ids + silent_ids:

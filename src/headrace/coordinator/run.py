@@ -2,8 +2,6 @@
 
 import math
 import sys
-from functools import partial
-from itertools import filterfalse
 from typing import assert_never
 
 from msgspec.structs import replace
@@ -39,20 +37,20 @@ from headrace.coordinator.replay.samples import Sample
 from headrace.coordinator.replay.trial import TrialContext, Verdict
 from headrace.coordinator.replay.worker_checks import WorkerChecks
 from headrace.coordinator.scheduling.concurrency import SHARE_EXPIRY_S, CallLimits
+from headrace.coordinator.scheduling.delivery import DeliveryMonitor
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
 from headrace.coordinator.scheduling.pairing import Pairing
 from headrace.coordinator.scheduling.partitions import PartitionMonitor
 from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.coordinator.scheduling.unserved_stages import UnservedStages
 from headrace.coordinator.scheduling.worker_limit import WorkerLimit
 from headrace.protocol.messages import control
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.protocol.messages.status import JobState, JobStatus, WorkerStatus
 
-# A new job fails if workers are connected for this long and none was ever able to run a stage.
-UNSERVED_STAGE_TIMEOUT_S = 30.0
 # How long a cancelled or failed run waits for its accepted outcomes to be committed.
 STOP_TIMEOUT_S = 3.0
 # A large cluster takes seconds to reconnect. Leasing waits while workers still report their inputs,
@@ -183,7 +181,7 @@ class Run:
             self.replay,
             snapshot,
             admit_worker=self._admit_worker,
-            exclude_worker=partial(self._exclude_worker, is_temporary=True),
+            exclude_worker=self._exclude_worker,
         )
         self._growth = ManifestGrowth(
             job.job_id,
@@ -199,10 +197,10 @@ class Run:
         self._earlier_errors = snapshot.errors
         # Bundles that await the audit, with their workers' ids.
         self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
-        # Workers that have reported a fault, which fails the job if they were a stage's last.
-        self._newly_excluded: list[WorkerSpec] = []
-        self._never_served_stages = [] if job.is_recovered else spec.stages
-        self._unserved_deadline_s = math.inf
+        self._delivery = DeliveryMonitor(self._membership)
+        self._unserved = UnservedStages(job, self._membership, self._expects_worker)
+        if snapshot.committed_count:
+            self._unserved.record_output()
         # The drained workers that await `AllowExit`.
         self._exiting_ids: set[str] = set()
         # Every remaining input has waited for a larger worker, and may now be running on one.
@@ -249,9 +247,7 @@ class Run:
             admission,
         )
         self._outbox.send_message(spec.worker_id, start)
-        if not self._membership.workers:
-            self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
-        self._never_served_stages = list(filterfalse(spec.can_run, self._never_served_stages))
+        self._unserved.add_worker(spec, time_s)
         self._membership.add_worker(spec)
         self.agreement.add_worker(spec)
         self._hosts.record_return(spec.worker_id)
@@ -271,7 +267,7 @@ class Run:
 
     def refuse_worker(self, spec: WorkerSpec, fault: str, time_s: float) -> None:
         """Exclude a worker before it is added. Unlike other faults, this never fails the job."""
-        self._exclude_worker(spec, fault, time_s, is_temporary=False)
+        self._exclude_worker(spec, fault, time_s, len(self._spec.stages) - 1, is_expected=False)
 
     def expect_worker(self, spec: WorkerSpec, departure_s: float) -> None:
         """Note that a worker has left or is excluded, so that oversized inputs wait for it."""
@@ -308,7 +304,7 @@ class Run:
                 positions = BitMap([message.position])
                 self._outbox.send_lease(spec, self.run_id, positions, is_requested=True)
             case control.ReportBundle():
-                self._partitions.record_upload(worker_id)
+                self._record_upload(worker_id, time_s)
                 self._handle_bundle(worker_id, message, time_s)
             case control.ReturnInputs():
                 if peer_id := message.lost_worker_id:
@@ -321,7 +317,7 @@ class Run:
             case control.ReportCanaries():
                 self._handle_canaries(worker_id, message, time_s)
             case control.ReportParts():
-                self._handle_parts(message)
+                self._handle_parts(worker_id, message, time_s)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
             case control.ReportScan():
@@ -330,8 +326,7 @@ class Run:
                 self.agreement.handle_report(worker_id, message)
                 self._exclude_differing_workers(time_s)
             case control.ReportFault():
-                self._exclude_worker(spec, message.message, time_s, is_temporary=False)
-                self._newly_excluded.append(spec)
+                self._handle_fault(spec, message, time_s)
             case control.AnnounceDrain():
                 self._pairing.draining_ids.add(worker_id)
                 self._retire_worker(worker_id, time_s)
@@ -527,6 +522,10 @@ class Run:
         for record in heartbeat.logs:
             self._job.logs.add_record(replace(record, worker_id=record.worker_id or spec.worker_id))
         self._progress.statistics.record_heartbeat(spec, heartbeat)
+        self._unserved.record_heartbeat(heartbeat)
+        if fault := self._delivery.find_fault(spec.worker_id, heartbeat, time_s):
+            self._exclude_worker(spec, fault, time_s)
+            return
         if self._partitions.check_stall(spec.worker_id, heartbeat.is_writer_stalled, time_s):
             heartbeat = replace(heartbeat, is_writer_stalled=True)
             self._limits.avoid_stalled_worker(spec.worker_id, time_s)
@@ -546,7 +545,7 @@ class Run:
             worker_id, heartbeat.unreachable_worker_ids, blocking_ids, time_s
         ):
             spec, fault = self._membership.workers[pair[0]], f"it cannot reach worker {pair[1]}"
-            self._exclude_worker(spec, fault, time_s, is_temporary=True)
+            self._exclude_worker(spec, fault, time_s)
 
     def _handle_canaries(
         self, worker_id: str, report: control.ReportCanaries, time_s: float
@@ -558,7 +557,7 @@ class Run:
     def _exclude_faulty_workers(self, time_s: float) -> None:
         for faulty_id, fault in self._failures.take_worker_faults().items():
             if spec := self._membership.workers.get(faulty_id):
-                self._exclude_worker(spec, fault, time_s, is_temporary=True)
+                self._exclude_worker(spec, fault, time_s)
 
     def _advance_agreement(self, time_s: float) -> None:
         self.agreement.advance(time_s)
@@ -571,8 +570,18 @@ class Run:
 
     def _exclude_differing_workers(self, time_s: float) -> None:
         for spec, fault in self.agreement.take_worker_faults():
-            self._exclude_worker(spec, fault, time_s, is_temporary=False)
-            self._newly_excluded.append(spec)
+            self._handle_fault(spec, control.ReportFault(self.run_id, fault, None, True), time_s)
+
+    def _handle_fault(self, spec: WorkerSpec, report: control.ReportFault, time_s: float) -> None:
+        index = len(self._spec.stages) - 1 if report.stage_index is None else report.stage_index
+        may_be_outage = index in self._job.exclusions.working_indexes and not report.is_permanent
+        self._exclude_worker(spec, report.message, time_s, index, is_expected=may_be_outage)
+        self._unserved.record_fault(spec, may_be_outage=may_be_outage)
+
+    def _record_upload(self, worker_id: str, time_s: float) -> None:
+        self._partitions.record_upload(worker_id)
+        self._delivery.record_upload(worker_id, time_s)
+        self._unserved.record_output()
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
         bundle = report.bundle
@@ -583,8 +592,9 @@ class Run:
         self._outcomes.handle_bundle(worker_id, report, time_s)
         self._pairing.schema = self._outcomes.schema
 
-    def _handle_parts(self, report: control.ReportParts) -> None:
+    def _handle_parts(self, worker_id: str, report: control.ReportParts, time_s: float) -> None:
         if self._parts.handle_report(report, self.leases.outstanding):
+            self._record_upload(worker_id, time_s)
             self._failures.record_progress(report.position)
 
     def _retire_worker(self, worker_id: str, time_s: float) -> None:
@@ -626,20 +636,31 @@ class Run:
     def _evict_worker(self, worker_id: str, time_s: float) -> None:
         self._exiting_ids.discard(worker_id)
         self.agreement.remove_worker(worker_id)
+        self._delivery.remove_worker(worker_id)
         self._retire_worker(worker_id, time_s)
         self._pairing.draining_ids.discard(worker_id)
         self._progress.statistics.remove_worker(worker_id)
         self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id), is_lost=True)
 
     def _exclude_worker(
-        self, spec: WorkerSpec, fault: str, time_s: float, *, is_temporary: bool
+        self,
+        spec: WorkerSpec,
+        fault: str,
+        time_s: float,
+        stage_index: int | None = None,
+        *,
+        is_expected: bool = True,
     ) -> None:
+        """Exclude a worker with backoff, and until the stage at `stage_index` has worked anywhere.
+
+        With `is_expected`, decisions that the worker could change wait for its return.
+        """
         self._limits.remove_worker(spec.worker_id, time_s)
         self.expect_worker(spec, time_s)  # It may be repaired and restarted.
-        if is_temporary:
+        if is_expected:
             self._hosts.expect_return(spec, time_s)
         fault = redact_and_truncate(fault)
-        self._job.exclusions.exclude_worker(spec, fault, time_s, is_temporary=is_temporary)
+        self._job.exclusions.exclude_worker(spec, fault, time_s, stage_index)
         self._job.history.set_worker_state(spec.worker_id, "excluded")
         text = f"excluded the worker from the job: {fault}"
         self._job.history.record_event("worker_excluded", text, worker_id=spec.worker_id)
@@ -676,24 +697,12 @@ class Run:
         )
 
     def _find_unserved_stage(self, time_s: float) -> str | None:
-        while self._newly_excluded and time_s >= self._recovery_end_s:
-            spec = self._newly_excluded.pop()
-            unserved = filterfalse(self._job.has_spare_worker, self._list_awaited_stages())
-            for stage in filter(spec.can_run, unserved):
-                budget = self._hosts.get_expected_budget(self._spec.stages.index(stage), time_s)
-                if budget or self._absent_workers.find_budget(stage, time_s):
-                    self._newly_excluded.append(spec)  # A worker without a fault may be restarting.
-                    return None
-                return (
-                    f"{self._job.exclusions.get_fault(spec.worker_id)} (on worker "
-                    f"{spec.worker_id}; no other worker can run stage {stage.name!r})"
-                )
-        if all(map(self._job.has_spare_worker, self._never_served_stages)):
-            self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
-        if self._never_served_stages and time_s >= self._unserved_deadline_s:
-            # A worker of another job counts for good, also while it restarts.
-            stages = list(filterfalse(self._job.has_spare_worker, self._never_served_stages))
-            self._never_served_stages = stages
-            if stages and self._membership.workers:
-                return describe_unserved_stage(stages[0])
-        return None
+        if time_s >= self._recovery_end_s and (
+            message := self._unserved.find_excluded_stage(self._list_awaited_stages(), time_s)
+        ):
+            return message
+        return self._unserved.find_missing_stage(time_s)
+
+    def _expects_worker(self, stage: StageSpec, time_s: float) -> bool:
+        budget = self._hosts.get_expected_budget(self._spec.stages.index(stage), time_s)
+        return bool(budget or self._absent_workers.find_budget(stage, time_s))

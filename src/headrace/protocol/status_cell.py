@@ -44,6 +44,8 @@ class ExecutorStatus(NamedTuple):
     # The `Failure.row_index` and `Failure.running_rows` of a crash.
     row_index: int | None = None
     running_rows: tuple[int, int] = (0, 0)
+    # The writer's step waits for earlier files to be uploaded.
+    awaits_store: bool = False
 
     def select_stage(self, stages: list[StageSpec]) -> StageSpec:
         """Return the one of the executor's `stages` that is running, or else the first."""
@@ -81,6 +83,9 @@ class StatusCell:
     def set_running_rows(self, start: int, stop: int) -> None:
         self._words[11], self._words[12] = start, stop
 
+    def set_awaits_store(self, is_waiting: bool) -> None:
+        self._words[13] = is_waiting
+
     def set_supervisor_time(self, time_s: float) -> None:
         """Record the monotonic time at which the supervisor ran. Only it writes this word."""
         self._words[8] = int(1000 * time_s)
@@ -104,6 +109,7 @@ class StatusCell:
         self._words[5] = self._words[6] = self._words[7] = self._words[9] = 0
         self.set_row_index(None)
         self.set_running_rows(0, 0)
+        self.set_awaits_store(False)
         self.end_output_wait()
         self.set_idle()
 
@@ -125,4 +131,5 @@ class StatusCell:
             self._words[9],
             self._words[10] - 1 if self._words[10] else None,
             (self._words[11], self._words[12]),
+            bool(self._words[13]),
         )

@@ -90,5 +90,5 @@ class RunContext:
     def add_log(self, record: LogRecord) -> None:
         self.logs.append(replace(record, worker_id=self.spec.worker_id))
 
-    def report_fault(self, message: str) -> None:
-        self.send_to_coordinator(ReportFault(self.run_id, message))
+    def report_fault(self, message: str, stage_index: int, *, is_permanent: bool) -> None:
+        self.send_to_coordinator(ReportFault(self.run_id, message, stage_index, is_permanent))

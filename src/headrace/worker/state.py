@@ -348,6 +348,8 @@ class WorkerState:
                 and not (self._lease_buffer.unstarted or any(self._flow.get_all_queues())),
                 is_writer_stalled=self._bundles.is_writer_stalled,
                 overdue_upload_s=self._bundles.measure_overdue_upload(),
+                undelivered_s=self._bundles.measure_undelivered_time(),
+                awaits_disk=self._bundles.awaits_disk,
                 stages=[self._report_stage(index) for index in range(len(context.stages))],
                 unreachable_worker_ids=sorted(links.unreachable_worker_ids),
                 silent_worker_ids=sorted(links.silent_worker_ids),

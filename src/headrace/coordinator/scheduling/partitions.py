@@ -43,8 +43,6 @@ class PartitionMonitor:
         self._job = job
         # By worker id: until when it may be the isolated worker that caused an exchange.
         self._exchange_expiries_s: dict[str, float] = {}
-        # The worker of the last exchange's pair that stayed. An upload shows that it has a route.
-        self._kept_id = ""
         self._replacement_counts = Counter[str]()
         self._limits = limits
         self._pairing = pairing
@@ -81,7 +79,9 @@ class PartitionMonitor:
 
     def record_upload(self, worker_id: str) -> None:
         self._stall_expiries_s.pop(worker_id, None)
-        self._exchange_expiries_s.pop(self._kept_id, None)
+        # The job has a route, so none of its workers is one that it would have to pass on.
+        for member_id in self._exchange_expiries_s.keys() & self._membership.workers.keys():
+            del self._exchange_expiries_s[member_id]
 
     def handle_tick(self, time_s: float) -> None:
         for worker_id, expiry_s in list(self._suspension_expiries_s.items()):
@@ -186,7 +186,6 @@ class PartitionMonitor:
             return None
         if replaced_id := self._select_replaceable_id(pair, partitions):
             self._exchange_expiries_s |= dict.fromkeys(pair, time_s + _EXCHANGE_INTERVAL_S)
-            self._kept_id = pair[1] if replaced_id == pair[0] else pair[0]
         return replaced_id
 
     def _select_replaceable_id(self, pair: tuple[str, str], partitions: Partitions) -> str | None:

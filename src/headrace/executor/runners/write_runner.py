@@ -24,6 +24,7 @@ from headrace.protocol.messages.executor import (
 from headrace.protocol.messages.rewrite import count_rewrite_slots
 from headrace.protocol.messages.scan import count_scan_slots
 from headrace.protocol.messages.segment import Segment
+from headrace.protocol.status_cell import StatusCell
 from headrace.sources.cached_shards import open_range_cache
 from headrace.sources.shard_scanner import ShardScanner
 from headrace.storage.threads import SmallStackPool
@@ -50,7 +51,7 @@ def _group_single_rows(segments: list[Segment]) -> Iterator[list[Segment]]:
     yield group
 
 
-def _open_writer(config: Configure) -> BundleWriter:
+def _open_writer(config: Configure, status: StatusCell) -> BundleWriter:
     return BundleWriter(
         config.table_uri,
         job_id=config.job_id,
@@ -60,6 +61,7 @@ def _open_writer(config: Configure) -> BundleWriter:
         scratch_limit_bytes=config.scratch_limit_bytes,
         buffer_limit_bytes=max(8 * MIB, min(config.budget_bytes // 128, 64 * MIB)),
         rewrite_slot_count=count_rewrite_slots(config.budget_bytes),
+        report_wait=status.set_awaits_store,
     )
 
 
@@ -68,7 +70,7 @@ class WriteRunner:
 
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
-        self._writer = _open_writer(context.config)
+        self._writer = _open_writer(context.config, context.status)
         self._scan_pool = SmallStackPool(count_scan_slots(context.config.budget_bytes), "scan")
 
     def serve_forever(self) -> NoReturn:
@@ -86,7 +88,9 @@ class WriteRunner:
                 case SetPartScope() as scope:
                     parts.scope = scope
                 case CloseBundle():
+                    self._context.status.begin_step(0)
                     self._writer.close_bundle()
+                    self._context.status.set_idle()
                 case RewriteBundle(bundle, conflicts):
                     self._writer.rewrite_bundle(bundle, conflicts)
                 case RunRewrite(task_id, rewrite):
@@ -95,7 +99,7 @@ class WriteRunner:
                     self._start_scan(scan)
                 case Configure() as config:
                     self._writer.close()
-                    self._writer = _open_writer(config)
+                    self._writer = _open_writer(config, self._context.status)
             self._forward_events()
 
     def _start_scan(self, scan: RunScan) -> None:

@@ -135,6 +135,10 @@ class Heartbeat(RunMessage):
     silent_worker_ids: list[str] = []
     # How long the writer has awaited an upload, if that is far longer than usual.
     overdue_upload_s: float = 0.0
+    # The same, if that is also a stall which the size of its files does not explain.
+    undelivered_s: float = 0.0
+    # What delays the writer, if anything does, is its disk and not the store.
+    awaits_disk: bool = False
     # Those of `unreachable_worker_ids` for which it had rows that no other worker may take.
     blocking_worker_ids: list[str] = []
 
@@ -224,6 +228,10 @@ class ReportFault(RunMessage):
     """This worker cannot take part in the run, for a reason that is no input's fault."""
 
     message: str
+    # The stage that has failed, if it is a single one.
+    stage_index: int | None = None
+    # The cause is the pipeline or the worker's configuration, so the job awaits no recovery.
+    is_permanent: bool = False
 
 
 class AnnounceDrain(RunMessage):

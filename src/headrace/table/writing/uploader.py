@@ -18,7 +18,10 @@ class _Task(NamedTuple):
 
 
 class Uploader:
-    """Runs tasks in order, so an event is reported only after the files before it are durable."""
+    """Runs tasks in order, so an event is reported only after the files before it are durable.
+
+    `report_wait` is called with True when `wait_for_capacity` blocks, and with False afterwards.
+    """
 
     def __init__(
         self,
@@ -26,8 +29,10 @@ class Uploader:
         marker: MarkerCheck,
         stop: threading.Event,
         backlog_limit_bytes: int,
+        report_wait: Callable[[bool], None],
     ) -> None:
         self._stop = stop
+        self._report_wait = report_wait
         self._events = events
         self._marker = marker
         self._backlog_limit_bytes = backlog_limit_bytes
@@ -49,8 +54,10 @@ class Uploader:
     def wait_for_capacity(self) -> None:
         """Block while the backlog is over its limit. Raises the error of a failed task."""
         if not self._has_capacity():
+            self._report_wait(True)
             with self._condition:
                 self._condition.wait_for(lambda: self._events.failure or self._has_capacity())
+            self._report_wait(False)
         self._events.raise_failure()
 
     def close(self) -> None:

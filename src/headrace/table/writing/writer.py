@@ -1,7 +1,7 @@
 """The write stage: segments in, durable bundles of Parquet files out."""
 
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from contextlib import nullcontext
 from functools import partial
@@ -59,6 +59,7 @@ class BundleWriter:
         job_id: The table must have this job's marker.
         file_limit_bytes: The size at which a file closes.
         rewrite_slot_count: How many rewrite tasks run at once.
+        report_wait: Called with whether the driving thread is now waiting for the store.
     """
 
     def __init__(
@@ -73,6 +74,7 @@ class BundleWriter:
         job_id: str | None = None,
         file_limit_bytes: int = 256_000_000,
         rewrite_slot_count: int = 1,
+        report_wait: Callable[[bool], None] = lambda _: None,
     ) -> None:
         _warm_up_arrow()
         with translate_disk_errors(scratch_directory):
@@ -97,7 +99,9 @@ class BundleWriter:
         self._events = EventQueue()
         self._marker = MarkerCheck(store, job_id)
         self._rewrite_pool = SmallStackPool(rewrite_slot_count, "rewrite")
-        self._uploader = Uploader(self._events, self._marker, store.stop, file_limit_bytes * 3 // 2)
+        self._uploader = Uploader(
+            self._events, self._marker, store.stop, file_limit_bytes * 3 // 2, report_wait
+        )
         write_file = partial(write_data_file, open_file, stop=store.stop)
         self._remove_conflicts = partial(remove_conflicts, store.backend, write_file)
         self._reassembler = Reassembler(

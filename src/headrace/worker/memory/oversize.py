@@ -185,5 +185,7 @@ class OversizeReporter:
             f"beside the other stages in the worker's budget of "
             f"{format_size(ledger.budget_bytes)}, of which libraries, mapped files and the engine "
             f"take {format_size(ledger.budget_bytes - ledger.capacity_bytes)}. Raise the worker's "
-            f"memory. {_SPARSE_ALLOCATION_ADVICE}."
+            f"memory. {_SPARSE_ALLOCATION_ADVICE}.",
+            request.pool.stage_index,
+            is_permanent=True,
         )

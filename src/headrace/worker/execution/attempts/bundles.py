@@ -1,6 +1,7 @@
 """Following attempts from the local writer to their commit."""
 
 import math
+from collections import Counter
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -25,6 +26,8 @@ from headrace.protocol.messages.executor import (
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import Segment
+from headrace.protocol.status_cell import IDLE
+from headrace.units import MIB
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
@@ -40,6 +43,8 @@ _FLUSH_TIMEOUT_S = 10.0
 # An upload is overdue after this long and this many times the longest recent one, if the writer
 # has used less than this share of a core meanwhile.
 _OVERDUE_S, _OVERDUE_FACTOR, _MAX_OVERDUE_CPU_SHARE = 5.0, 4, 0.05
+# A stalled writer cannot deliver once it is also slower than this.
+_MIN_UPLOAD_BYTES_PER_S = MIB
 # Held bundles are remembered up to this share of the memory budget.
 _HELD_MEMORY_SHARE = 1 / 64
 _BUNDLE_OVERHEAD_BYTES = 2048
@@ -62,14 +67,15 @@ class BundleTracker:
         self._schema: str | None = None
         # Attempts that would be lost with the writer process.
         self.volatile_ids: set[int] = set()
+        self._written_bytes: Counter[int] = Counter()
         # Whole attempts in the writer's open bundle, and when the first of them became whole.
         self._open_ids: set[int] = set()
         self._open_since_s = 0.0
         # Attempts for which a `CloseBundle` is unanswered. The writer ignores one that finds none.
         self._closing_ids: set[int] = set()
         self._close_requested_s = math.inf
-        # The writer's CPU time at `_close_requested_s`.
-        self._close_cpu_s = 0.0
+        # The writer's CPU time at `_close_requested_s`, and at the start of its current step.
+        self._close_cpu_s = self._step_cpu_s = 0.0
         self._longest_upload_s: float | None = None
         self._flush_deadline_s = -math.inf
         # By bundle id: the attempts of bundles that await the coordinator, or the writer.
@@ -117,16 +123,34 @@ class BundleTracker:
     def is_writer_stalled(self) -> bool:
         return bool(self.volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
 
+    @property
+    def awaits_disk(self) -> bool:
+        """Whether a writer that waits does so in its own thread, which uses only local files."""
+        statuses = [item.status for item in self._pool.executors] if self._pool else []
+        return any(item.activity != IDLE and not item.awaits_store for item in statuses)
+
     def measure_overdue_upload(self) -> float:
         """Return `Heartbeat.overdue_upload_s`."""
-        wait_s, longest_s = self._context.now_s - self._close_requested_s, self._longest_upload_s
-        if longest_s is None or wait_s < max(_OVERDUE_S, _OVERDUE_FACTOR * longest_s):
+        longest_s = self._longest_upload_s
+        min_wait_s = _STALL_S if longest_s is None else max(_OVERDUE_S, _OVERDUE_FACTOR * longest_s)
+        wait_s, start_cpu_s = self._context.now_s - self._close_requested_s, self._close_cpu_s
+        if self._step_s > wait_s:  # No attempt becomes whole while the writer takes no rows.
+            wait_s, start_cpu_s = self._step_s, self._step_cpu_s
+        is_waiting = self._get_writer_cpu() - start_cpu_s < _MAX_OVERDUE_CPU_SHARE * wait_s
+        return wait_s if wait_s >= min_wait_s and is_waiting and not self._lacks_memory else 0.0
+
+    def measure_undelivered_time(self) -> float:
+        """Return `Heartbeat.undelivered_s`."""
+        if (wait_s := self.measure_overdue_upload()) < _STALL_S:
             return 0.0
-        is_waiting = self._get_writer_cpu() - self._close_cpu_s < _MAX_OVERDUE_CPU_SHARE * wait_s
-        return wait_s if is_waiting and not self._lacks_memory else 0.0
+        whole_ids = (key for key in self.volatile_ids if self._flow.attempts[key].is_whole)
+        size_bytes = sum([self._written_bytes[key] for key in whole_ids])
+        return wait_s if wait_s > size_bytes / _MIN_UPLOAD_BYTES_PER_S else 0.0
 
     def handle_tick(self, elapsed_s: float) -> None:
         """Exclude the writer's waits for memory from the duration of its upload."""
+        if not self._step_s:
+            self._step_cpu_s = self._get_writer_cpu()
         if self._lacks_memory and self._close_requested_s < math.inf:
             self._close_requested_s = min(self._context.now_s, self._close_requested_s + elapsed_s)
 
@@ -219,6 +243,12 @@ class BundleTracker:
     def _lacks_memory(self) -> bool:
         return self._pool is not None and any(item.waiting_count for item in self._pool.executors)
 
+    @property
+    def _step_s(self) -> float:
+        """How long the writer has been in its current task."""
+        writers = self._pool.executors if self._pool else ()
+        return sum([item.step_s for item in writers if item.tasks and item.status.activity != IDLE])
+
     def _get_writer_cpu(self) -> float:
         return sum(item.sample.cpu_s for item in self._pool.executors) if self._pool else 0.0
 
@@ -229,6 +259,8 @@ class BundleTracker:
 
     def _record_segments(self, segments: list[Segment]) -> None:
         self.volatile_ids.update([segment.attempt_id for segment in segments])
+        for segment in segments:
+            self._written_bytes[segment.attempt_id] += segment.size_bytes
         whole_attempts = list(filter(None, map(self._flow.mark_written, segments)))
         if self._flow.expedited_ids and (
             replay_ids := {a.attempt_id for a in whole_attempts if a.role in REPLAY_ROLES}
@@ -250,6 +282,8 @@ class BundleTracker:
         """Record that the writer no longer holds `attempt_ids`."""
         for tracked_ids in (self.volatile_ids, self._open_ids, self._closing_ids):
             tracked_ids.difference_update(attempt_ids)
+        for attempt_id in attempt_ids:
+            self._written_bytes.pop(attempt_id, None)
         if not self._closing_ids:
             self._close_requested_s = math.inf
 

@@ -470,7 +470,7 @@ class Supervision:
     def _count_fault(self, pool: Pool, executor: ExecutorState, fault: ExecutorFault) -> None:
         message = fault.message
         if fault.is_permanent:
-            self._context.report_fault(message)
+            self._context.report_fault(message, pool.stage_index, is_permanent=True)
             return
         if pool.executors and not (executor.is_ready or pool.layout.slot_count):
             # The copies may have exhausted something that the plan does not see, such as a device.
@@ -489,7 +489,7 @@ class Supervision:
         pool.next_start_s = self._context.now_s + _RESTART_DELAY_S * pool.fault_count
         # Fetch and write have already retried whatever a retry can cure.
         if pool.fault_count >= _MAX_FAULT_COUNT or not (pool.runs_user_code or fault.is_crash):
-            self._context.report_fault(message)
+            self._context.report_fault(message, pool.stage_index, is_permanent=False)
 
     def _remove_from_pool(
         self, executor: ExecutorState, exit_status: ExecutorStatus | None = None

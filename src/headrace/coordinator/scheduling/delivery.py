@@ -1,0 +1,50 @@
+"""Tells a worker that cannot deliver its output from an outage of the store."""
+
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.protocol.messages.control import Heartbeat
+
+# An upload shows for this long that the store works. It is less than a writer takes to stall.
+_UPLOAD_EVIDENCE_S = 20.0
+# After an outage, the last request of a writer can take 30 s to time out.
+_DELAY_EVIDENCE_S = 60.0
+
+
+class DeliveryMonitor:
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        # By worker id: the time of its latest upload, and of its latest report of a late one.
+        self._upload_times_s: dict[str, float] = {}
+        self._delay_times_s: dict[str, float] = {}
+
+    def record_upload(self, worker_id: str, time_s: float) -> None:
+        self._upload_times_s[worker_id] = time_s
+
+    def remove_worker(self, worker_id: str) -> None:
+        self._upload_times_s.pop(worker_id, None)
+        self._delay_times_s.pop(worker_id, None)
+
+    def find_fault(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> str | None:
+        """Record `heartbeat`, and return why its worker must be excluded, if it must.
+
+        At least as many writers must be delivering as are late, and the workers that are not late
+        must be able to run all stages.
+        """
+        if heartbeat.is_writer_stalled or heartbeat.overdue_upload_s:
+            self._delay_times_s[worker_id] = time_s
+        if not (heartbeat.undelivered_s and worker_id in self._membership.workers):
+            return None
+        late_ids = _select_recent(self._delay_times_s, time_s - _DELAY_EVIDENCE_S) | {worker_id}
+        delivering_ids = _select_recent(self._upload_times_s, time_s - _UPLOAD_EVIDENCE_S)
+        if len(delivering_ids - late_ids) < len(late_ids) or any(
+            ids.keys() <= late_ids for ids in self._membership.workers_by_stage
+        ):
+            return None
+        resource = "its disk" if heartbeat.awaits_disk else "its connection to the output store"
+        return (
+            f"its writer has waited {heartbeat.undelivered_s:.0f} s for {resource}, while other "
+            "workers deliver their output"
+        )
+
+
+def _select_recent(times_s: dict[str, float], start_s: float) -> set[str]:
+    return {worker_id for worker_id, time_s in times_s.items() if time_s >= start_s}

@@ -1,0 +1,90 @@
+"""A lost worker discards as few rows as possible, and a drain none that it has time for."""
+
+import pytest
+
+from headrace.units import MIB
+from simulation.churn.scenario import ChurnScenario, ChurnWorkload
+from simulation.clock import Clock
+from simulation.cluster import Cluster
+from simulation.scenario import InputProfile
+
+pytestmark = pytest.mark.slow
+
+ROW_S = 0.5
+
+
+def start_cluster(worker_count, durations_s):
+    """Return a cluster with one input for each of `durations_s`, which is its model time."""
+    clock = Clock(0)
+    workload = ChurnWorkload(worker_count=worker_count, row_s=ROW_S, load_s=5)
+    scenario = ChurnScenario(workload, clock.random)
+    scenario.inputs = [InputProfile(int(time_s / ROW_S), 4 * MIB, 1e-4) for time_s in durations_s]
+    return Cluster(clock, scenario)
+
+
+def run_until(cluster, condition):
+    while not condition():
+        cluster.clock.run_next_timer()
+        assert cluster.clock.now_s < 1000
+
+
+def advance_time(cluster, duration_s):
+    end_s = cluster.clock.now_s + duration_s
+    run_until(cluster, lambda: cluster.clock.now_s >= end_s)
+
+
+def measure_model_time(cluster):
+    return ROW_S * len(cluster.world.scenario.call_times_s)
+
+
+def test_model_finishes_one_long_input_before_it_gets_rows_of_the_next():
+    cluster = start_cluster(1, [60] * 5)
+
+    for output_count in range(1, 5):
+        run_until(cluster, lambda count=output_count: len(cluster.world.table.outputs) >= count)
+        assert measure_model_time(cluster) < 60 * output_count + 10
+
+    run_until(cluster, lambda: cluster.has_succeeded)
+    assert cluster.clock.now_s < 5 + 1.03 * 300
+
+
+def test_last_long_input_feeds_the_models_of_all_workers():
+    cluster = start_cluster(4, [240])
+
+    run_until(cluster, lambda: cluster.has_succeeded)
+
+    assert cluster.clock.now_s < 5 + 1.2 * 240 / 4
+
+
+def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input():
+    cluster = start_cluster(2, [100])
+    advance_time(cluster, 20)
+    workers = cluster.world.workers.values()
+    owner, peer = sorted(workers, key=lambda host: -len(host.run.executors))
+    assert peer.has_attempts
+    decoders = [item for item in owner.run.executors.values() if item.stage_index == 0]
+    for decoder in decoders:
+        decoder.pause()
+    advance_time(cluster, 8)
+    assert owner.has_attempts
+
+    peer.kill()
+    for decoder in decoders:
+        decoder.resume()
+    run_until(cluster, lambda: cluster.has_succeeded)
+
+    assert measure_model_time(cluster) == 100
+
+
+@pytest.mark.parametrize(("timeout_s", "expected_count"), [(60, 1), (30, 0), (0, 0)])
+def test_drain_finishes_the_started_input_if_its_timeout_suffices(timeout_s, expected_count):
+    cluster = start_cluster(1, [60] * 5)
+    advance_time(cluster, 20)
+    (worker,) = cluster.world.workers.values()
+    worker.request_drain(timeout_s)
+
+    run_until(cluster, lambda: not worker.is_alive)
+
+    assert len(cluster.world.table.outputs) == expected_count
+    assert cluster.clock.now_s <= 20 + min(timeout_s, 50) + 0.5
+    run_until(cluster, lambda: cluster.has_succeeded)
