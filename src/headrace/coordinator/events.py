@@ -30,6 +30,8 @@ class RunSnapshot(Struct, kw_only=True):
     schema: str | None = None
     outputs: BitMap = field(default_factory=BitMap)
     errors: BitMap = field(default_factory=BitMap)
+    # Those of `errors` that are due a retry.
+    due_errors: BitMap = field(default_factory=BitMap)
     # Inputs whose error entry is outdated. They are not among `errors`.
     stale_errors: BitMap = field(default_factory=BitMap)
     duplicates: BitMap = field(default_factory=BitMap)
@@ -84,6 +86,8 @@ class ManifestExtension(Struct, kw_only=True):
     errors: BitMap = field(default_factory=BitMap)
     stale_outputs: BitMap = field(default_factory=BitMap)
     stale_errors: BitMap = field(default_factory=BitMap)
+    # Those of `errors` that are due a retry.
+    due_errors: BitMap = field(default_factory=BitMap)
     # Those that repeat an earlier row.
     duplicates: BitMap = field(default_factory=BitMap)
 

@@ -34,7 +34,9 @@ class JobProgress:
         positions.add_range(0, snapshot.input_count)
         positions -= snapshot.outputs
         positions -= snapshot.duplicates
-        positions -= snapshot.job_errors if spec.retry_errors else snapshot.errors
+        positions -= (
+            snapshot.job_errors if spec.retry_errors else snapshot.errors - snapshot.due_errors
+        )
         self._duplicate_count = len(snapshot.duplicates)
         finished_count = snapshot.input_count - len(positions) - self._duplicate_count
         # It is negative while the manifest lacks inputs that the job committed before a restart.
@@ -65,7 +67,7 @@ class JobProgress:
         """Count the appended inputs, and return those that the job must process."""
         positions = extension.list_positions()
         if not self._retries_errors:
-            positions -= extension.errors
+            positions -= extension.errors - extension.due_errors
         added_count = extension.stop - extension.start
         self._input_count += added_count
         self._duplicate_count += len(extension.duplicates)

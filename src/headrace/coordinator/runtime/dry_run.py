@@ -3,11 +3,13 @@
 import tempfile
 import threading
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
 from pyroaring import BitMap
 
+from headrace.coordinator.runtime.error_retries import ErrorRetries
 from headrace.coordinator.runtime.source_tables import check_other_table, check_withdrawn_ids
 from headrace.coordinator.scheduling.jobs import find_spec_error
 from headrace.errors import ConfigurationError, TableError
@@ -71,6 +73,7 @@ def _compare_job(spec: JobSpec, manifest: Manifest, scratch_directory: Path) -> 
     positions, progress, result = duplicates.flip(0, manifest.input_count), Progress(), DryRun()
     table = PreparedTable(spec.table_uri, timeout_s=COMMAND_TIMEOUT_S, is_read_only=True)
     check_other_table(spec, table)
+    retried = BitMap()
     if table.log.state.metadata:
         snapshot, revisions = TableSnapshot(spec.table_uri), None
         result.has_outputs = snapshot.totals.committed_count > 0
@@ -87,10 +90,14 @@ def _compare_job(spec: JobSpec, manifest: Manifest, scratch_directory: Path) -> 
             progress = read_progress(
                 snapshot, manifest.iterate_versions, positions, scratch_directory, revisions
             )
+            retries = ErrorRetries(
+                partial(snapshot.error_table.iterate_rows, snapshot.chain.changes)
+            )
+            retried = retries.select_due_inputs(manifest.iterate_versions, progress.errors)
     progress.duplicates.update(duplicates)
     positions -= find_key_duplicates(manifest, progress, scratch_directory)
     finished = (progress.outputs | progress.errors) & positions
-    changed = (progress.stale | (progress.errors if spec.retry_errors else BitMap())) & positions
+    changed = (progress.stale | (progress.errors if spec.retry_errors else retried)) & positions
     result.new_count = len(positions) - len(finished)
     result.changed_count, result.skipped_count = len(changed), len(finished - changed)
     result.duplicate_count = manifest.input_count - len(positions)

@@ -17,6 +17,7 @@ from headrace.coordinator.commit.input_spool import InputSpool
 from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import ManifestExtension, RunSnapshot
 from headrace.coordinator.replay.job_replay import needs_replay
+from headrace.coordinator.runtime.error_retries import ErrorRetries
 from headrace.coordinator.runtime.manifest_extender import ManifestExtender
 from headrace.coordinator.runtime.part_directory import PartDirectory
 from headrace.coordinator.runtime.replay_inputs import ReplayInputs
@@ -98,6 +99,7 @@ class RunStorage:
             cleanup.enter_context(closing(self._inputs))
             self._cleanup = cleanup.pop_all()
         self._extender = ManifestExtender(self.manifest, self.committer, self._scratch_directory)
+        self._retries = ErrorRetries(self.committer.read_error_rows)
         self._versions = VersionCache(self._inputs)
         self.replay_inputs = ReplayInputs(spec, self.manifest, self.committer, self.store)
 
@@ -136,6 +138,9 @@ class RunStorage:
             schema=committer.schema,
             outputs=progress.outputs - progress.stale,
             errors=errors,
+            due_errors=self._retries.select_due_inputs(
+                self.manifest.iterate_versions, errors - committer.job_errors
+            ),
             stale_errors=progress.errors & progress.stale,
             duplicates=duplicates,
             is_audited=is_audited,
@@ -169,6 +174,9 @@ class RunStorage:
 
     def extend_manifest(self, results: list[ScanResult]) -> ManifestExtension:
         extension = self._extender.extend_manifest(results)
+        extension.due_errors = self._retries.select_due_inputs(
+            partial(self.manifest.iterate_versions, extension.start), extension.errors
+        )
         self._input_count_without_output += len(
             extension.list_positions() - extension.stale_outputs
         )
@@ -204,6 +212,7 @@ class RunStorage:
             entry if entry.input_id and entry.uri != OMITTED_URI else self._identify_input(entry)
             for entry in commit.errors
         ]
+        errors = list(map(self._retries.stamp_entry, errors))
         positions = BitMap(entry.position for entry in errors)
         positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
         versions = dict(zip(positions, self._versions.take_versions(positions), strict=True))

@@ -103,6 +103,9 @@ class ErrorEntry(Struct, frozen=True, kw_only=True):
     attempt_count: int
     # Whether an outage or a lost worker could explain it.
     is_retryable: bool = False
+    # The later jobs in which the input has failed again, and the Unix time of its last failure.
+    retry_count: int = 0
+    failure_time_s: int | None = None
 
 
 class _Decompressors(threading.local):

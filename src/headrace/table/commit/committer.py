@@ -26,6 +26,7 @@ from headrace.protocol.messages.outcome import (
 )
 from headrace.protocol.messages.rewrite import ReplacementGroup, RewriteResult, RewriteTask
 from headrace.table.commit.deletion import commit_deletion, repeat_deletions
+from headrace.table.commit.error_table import ErrorRow
 from headrace.table.commit.job_marker import build_marker_path
 from headrace.table.commit.ownership import Draft, OwnedTable
 from headrace.table.commit.pipelines import (
@@ -292,6 +293,13 @@ class TableCommitter:
         )
         groups, self._positions_by_first_epoch = self._table.retry_on_missing_object(group)
         return groups
+
+    def read_error_rows(self, columns: list[str]) -> list[list[ErrorRow]]:
+        """Return the current error entries in batches, with at least `columns`."""
+        table = self._table
+        return table.retry_on_missing_object(
+            lambda: list(table.error_table.iterate_rows(table.chain.changes, columns))
+        )
 
     def list_other_inputs(self, manifest: "Iterable[ManifestBatch]") -> list[str]:
         """Return the inputs with an outcome that `manifest` lacks. This reads the whole index."""

@@ -16,6 +16,7 @@ from headrace.table.commit.records import RECORD_ID_TRANSACTION, Change, compute
 from headrace.table.delta.actions import (
     Action,
     build_add_action,
+    build_column_actions,
     build_create_actions,
     build_remove_action,
     build_transaction_action,
@@ -27,7 +28,8 @@ from headrace.table.delta.table_store import TableStore
 
 ErrorRow = dict[str, Any]
 
-ERROR_COLUMN_TYPES = {
+# The columns that the error tables of all releases have.
+BASE_COLUMN_TYPES = {
     "input_id": "string",
     "uri": "string",
     "stage": "string",
@@ -36,6 +38,12 @@ ERROR_COLUMN_TYPES = {
     "traceback": "string",
     "attempt_count": "long",
 }
+ERROR_COLUMN_TYPES = BASE_COLUMN_TYPES | {
+    "is_retryable": "boolean",
+    "retry_count": "long",
+    "failure_time_s": "long",
+}
+_ARROW_TYPES = {"string": "string", "long": "int64", "boolean": "bool"}
 
 # Small files are merged, so that a job with one error per commit leaves few files.
 MAX_SMALL_FILE_COUNT = 32
@@ -85,7 +93,8 @@ class ErrorTable:
         """Apply those of the committed `changes` that the table does not include yet."""
         while (backlog := self._compute_backlog(changes)).rows or backlog.replaced_ids:
             check_constraints(self.log)
-            actions = self._write_backlog(backlog, epoch)
+            actions = build_column_actions(self.log.get_metadata(), ERROR_COLUMN_TYPES)
+            actions += self._write_backlog(backlog, epoch)
             actions.append(build_transaction_action(RECORD_ID_TRANSACTION, max(changes)))
             self.log.check_not_rolled_back()
             self.log.try_append("WRITE", actions)
@@ -172,7 +181,7 @@ class ErrorTable:
         return columns
 
     def _read_files(self, paths: list[str], columns: list[str] | None = None) -> Iterator[Any]:
-        """Yield one Arrow table for each of `paths`."""
+        """Yield one Arrow table for each of `paths`. A column that a file lacks is null."""
         for start in range(0, len(paths), _FILES_PER_READ):
             import pyarrow as pa
             import pyarrow.parquet as pq
@@ -185,6 +194,9 @@ class ErrorTable:
                 except (pa.ArrowInvalid, OSError) as error:
                     uri = f"{self._store.display_uri}/{path}"
                     raise TableError(f"cannot read {uri}: {error}") from error
+                for name in columns or ERROR_COLUMN_TYPES:
+                    if name not in table.column_names:
+                        table = table.append_column(name, pa.nulls(len(table)))
                 yield table
 
     def _write_file(self, rows: list[ErrorRow], epoch: int) -> list[Action]:
@@ -194,9 +206,13 @@ class ErrorTable:
         import pyarrow as pa
         import pyarrow.parquet as pq
 
+        types = {name: _ARROW_TYPES[value] for name, value in ERROR_COLUMN_TYPES.items()}
+        arrays = {
+            name: pa.array([row.get(name) for row in rows], types.get(name)) for name in rows[0]
+        }
         sink = pa.BufferOutputStream()
         pq.write_table(
-            pa.Table.from_pylist(rows),
+            pa.table(arrays),
             sink,
             compression="zstd",
             store_schema=False,

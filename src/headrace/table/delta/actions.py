@@ -131,6 +131,17 @@ def build_create_actions(column_types: Mapping[str, object]) -> list[Action]:
     return [Action(protocol=SUPPORTED_PROTOCOL), Action(meta_data=metadata)]
 
 
+def build_column_actions(metadata: Metadata, column_types: Mapping[str, object]) -> list[Action]:
+    """Return the action that appends those of `column_types` that the table lacks, if any."""
+    schema = msgspec.json.decode(metadata.schema_string)
+    names = {field["name"] for field in schema["fields"]}
+    missing = {name: value for name, value in column_types.items() if name not in names}
+    if not missing:
+        return []
+    schema["fields"] += msgspec.json.decode(build_schema_string(missing))["fields"]
+    return [Action(meta_data=replace(metadata, schema_string=msgspec.json.encode(schema).decode()))]
+
+
 def build_transaction_action(app_id: str, version: int) -> Action:
     return Action(txn=Transaction(app_id, version, get_timestamp_ms()))
 

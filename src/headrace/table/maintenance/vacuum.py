@@ -13,7 +13,7 @@ import numpy as np
 from headrace.errors import ConfigurationError, TableError
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.store import ObjectInfo
-from headrace.table.commit.error_table import ERROR_COLUMN_TYPES
+from headrace.table.commit.error_table import BASE_COLUMN_TYPES
 from headrace.table.commit.job_owner import compute_owner, get_last_writer
 from headrace.table.commit.job_result import has_job_ended
 from headrace.table.commit.records import RECORD_ID_TRANSACTION
@@ -231,7 +231,7 @@ class _VacuumPlan:
         with suppress(TableError, ObjectNotFoundError):
             with open_file(self._snapshot.store, info.path) as file:
                 names = set(file.schema_arrow.names)
-            return names.issuperset(ERROR_COLUMN_TYPES if log.prefix else ENGINE_COLUMNS)
+            return names.issuperset(BASE_COLUMN_TYPES if log.prefix else ENGINE_COLUMNS)
         return False
 
     def _find_committed_files(self, log: DeltaLog, paths: list[str]) -> tuple[set[str], int]:
