@@ -55,7 +55,7 @@ def test_polars_and_duckdb_read_the_output(tmp_path):
     assert sorted(polars.read_delta(str(tmp_path)).rows()) == expected_rows
     assert sorted(duckdb.from_arrow(dataset).fetchall()) == expected_rows
     assert polars.read_delta(str(tmp_path / "_errors")).rows() == [
-        ("id-2", "/clips/2.mp4", "decode", "ValueError", "corrupt", "", 2)
+        ("id-2", "/clips/2.mp4", "decode", "ValueError", "corrupt", "", 2, False, 0, None)
     ]
 
 
