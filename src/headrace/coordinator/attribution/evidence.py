@@ -28,6 +28,7 @@ _DECISIVE_TIMEOUT_S = 5.0
 # Such attempts may take this long in all, plus this share of the time of each worker. Beyond that,
 # the inputs that have waited in vain stand for the others.
 _DECISIVE_ALLOWANCE_S, _DECISIVE_SHARE = 40.0, 0.05
+# Outages that start within this time of each other are the windows of a quota.
 _MAX_RETRY_TIMEOUT_S = 150.0
 
 
@@ -57,6 +58,9 @@ class StageEvidence:
         self._proven, self._closing, self._awaited = BitMap(), BitMap(), BitMap()
         self._closing_deadline_s = 0.0
         self._granted_s = 0.0
+        # The last success before the latest outage, and how long an interrupted input may wait.
+        self.outage_start_s, self.quota_timeout_s = -math.inf, 0.0
+        self._period_s = 0.0
 
     @property
     def is_throttled(self) -> bool:
@@ -77,6 +81,20 @@ class StageEvidence:
             count = self._refusal_counts[error_type]
             count += _REFUSAL_INCREMENT if error_type in error_types else -1
             self._refusal_counts[error_type] = min(max(count, 0), _MAX_REFUSAL_COUNT)
+
+    def record_outage(self, success_time_s: float, time_s: float) -> None:
+        """Note that the stage is down, and has last worked at `success_time_s`.
+
+        An input may be too long for one window of a quota. Only the second outage shows a quota,
+        but before the first commit a wait delays no other input.
+        """
+        if success_time_s > self.outage_start_s:
+            period_s, self.outage_start_s = success_time_s - self.outage_start_s, success_time_s
+            self._period_s = max(self._period_s, period_s) if period_s < _MAX_RETRY_TIMEOUT_S else 0
+        elif success_time_s == -math.inf:
+            return
+        outage_s = 0.0 if self._context.canaries.outputs else time_s - success_time_s
+        self.quota_timeout_s = min(2 * max(self._period_s, outage_s), _MAX_RETRY_TIMEOUT_S)
 
     def record_outputs(self, positions: BitMap) -> None:
         for position in positions & self.held:
@@ -111,14 +129,13 @@ class StageEvidence:
     def grant_timeout(self, record: FailureRecord, time_s: float) -> float:
         """Return the `AttemptOptions.retry_timeout_s` of the next attempt, which is usually 0.
 
-        A wait in place occupies an executor, so it needs evidence from this very input.
+        A wait in place occupies an executor, so an input that fails while canaries pass gets one
+        only in the attempt that decides.
         """
-        context, failure, timeout_s = self._context, record.report.failure, 0.0
+        context, failure = self._context, record.report.failure
         if not (failure.may_be_outage and failure.kind == "error"):
             return 0.0
-        if not context.canaries.outputs or failure.error_type in self.transient_counts:
-            # An input that two outages have interrupted may be too long for one window of a quota.
-            timeout_s = min(2 * record.interruption_interval_s, _MAX_RETRY_TIMEOUT_S)
+        timeout_s = 0.0 if record.counted else self.quota_timeout_s
         worker_s = context.scheduler.holder_count * (time_s - context.start_s)
         is_affordable = self._granted_s < _DECISIVE_ALLOWANCE_S + _DECISIVE_SHARE * worker_s
         first_s = min((i.start_s for i in record.list_counted(self.spec.name)), default=math.inf)

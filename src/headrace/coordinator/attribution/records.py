@@ -78,9 +78,6 @@ class FailureRecord(Struct, gc=False):
     unhealthy_count: int = 0
     # Whether its latest attempt must not decide, because its calls could not wait in place.
     lacks_timeout: bool = False
-    # When it last lost work while the stage was down, and how long after the time before.
-    interruption_s: float = -math.inf
-    interruption_interval_s: float = 0.0
     # The `AttemptOptions.row_barriers` of its retries.
     row_barriers: tuple[int, ...] = ()
     # By stage index: the largest budget that was too small.
@@ -128,17 +125,6 @@ class FailureRecord(Struct, gc=False):
                 if earlier.row_key and earlier.row_index == failure.row_index:
                     return earlier.row_key
         return failure.row_key
-
-    def record_interruption(self, failure: Failure, time_s: float, *, is_stage_up: bool) -> None:
-        """Take a failure at `time_s`, and whether the check after it has passed."""
-        if not failure.is_executor_healthy or failure.success_age_s is None:
-            return
-        if is_stage_up:
-            self.interruption_s, self.interruption_interval_s = -math.inf, 0.0
-        elif time_s - failure.success_age_s > self.interruption_s:
-            if self.interruption_s > -math.inf:
-                self.interruption_interval_s = time_s - self.interruption_s
-            self.interruption_s = time_s
 
 
 @dataclass(kw_only=True)

@@ -33,6 +33,8 @@ URGENT_FAILURE_COUNT = 32
 _INTERVAL_SHARE, _MAX_INTERVAL_S = 0.05, 30.0
 # Without canaries, a stage gets this many probes, and this many inputs from all of the manifest.
 _PROBE_COUNT, _SAMPLE_COUNT = 3, 100
+# Without canaries, a stage is down once all held inputs, or this many, fail with no success.
+_REFUSED_COUNT = 8
 # A share of `max_concurrency` moves on after the circuit has been open for this long.
 _SHARE_MOVE_DELAY_S = 5.0
 # Up to this many workers are exchanged with other jobs, once the circuit has been open this long.
@@ -67,6 +69,8 @@ class StageRounds:
         self._is_proven = False
         # False from when the probes are exhausted and entries are due, until an input is committed.
         self._needs_canaries = True
+        # Likewise for the inputs that have the entry of an earlier job, and so lose nothing by it.
+        self._checks_retries = True
         self._error_types: set[str] = set()
         # The index of the next check, and the position, failure and time, of each new failure.
         self._unchecked: deque[tuple[int, int, Failure, float]] = deque()
@@ -95,6 +99,8 @@ class StageRounds:
         # Inputs that run again without a check.
         self._immediate = BitMap()
         self._probe, self._sample = BitMap(), BitMap()
+        # The inputs that have failed in healthy executors since the latest successful call.
+        self._refused, self._last_failure_s = BitMap(), -math.inf
         # The probes that have failed since the stage was last seen to work.
         self._failed_probes: list[int] = []
         # How long the probes go on, from the opening of the circuit.
@@ -131,7 +137,9 @@ class StageRounds:
         report, context = record.report, self._context
         position, failure = report.position, report.failure
         self.inputs.hold_input(report)
-        if record.attempt_count > _MAX_ATTEMPT_COUNT:
+        is_retry = position in context.earlier_errors
+        is_hopeless = record.attempt_count > _MAX_ATTEMPT_COUNT
+        if is_hopeless and not is_retry:
             self._fault = (
                 f"input {report.input_id!r} has failed {_MAX_ATTEMPT_COUNT} times in stage "
                 f"{self.spec.name!r}, but so have valid inputs: {failure.format_error()}"
@@ -139,7 +147,10 @@ class StageRounds:
         if (
             failure.kind == "invalid"
             or (not self._needs_canaries and failure.error_type in self._error_types)
-            or (not context.canaries.outputs and position in context.earlier_errors)
+            or (
+                is_retry
+                and (is_hopeless or not (self._checks_retries and context.canaries.outputs))
+            )
         ):
             self._count_without_check(record, time_s)
             return
@@ -149,6 +160,11 @@ class StageRounds:
             if len(self._failed_probes) < _PROBE_COUNT:
                 self.breaker.next_check_s = time_s
         self._record_evidence(failure, time_s)
+        if self.breaker.success_time_s >= self._last_failure_s:
+            self._refused.clear()
+        elif failure.is_executor_healthy:
+            self._refused.add(position)
+        self._last_failure_s = time_s
         self._last_holder_id, self._last_host_id = holder_id, failure.worker_id
         self._unchecked_ids.add(failure.worker_id)
         self._error_types.add(failure.error_type)
@@ -158,13 +174,16 @@ class StageRounds:
 
     def record_outputs(self, positions: BitMap, time_s: float) -> None:
         """Note that the inputs at `positions`, which passed the stage, have been committed."""
-        self._is_proven = self._needs_canaries = True
+        self._is_proven = self._needs_canaries = self._checks_retries = True
         self._failed_probes, self._stop_deadline_s = [], time_s + OUTAGE_TIMEOUT_S
         # Their calls may have been at any time of the run, and on any worker.
         self.breaker.record_success("", self._context.start_s)
         if self._probe.intersect(positions):
             self.breaker.record_success("", time_s)
             self.breaker.next_check_s = time_s
+            if self.inputs.quota_timeout_s:  # A canary would use up several windows of the quota.
+                self._set_state("closed", time_s)
+                self._immediate |= self.inputs.waiting
 
     def record_row_count(self, worker_id: str, row_count: int, time_s: float) -> None:
         """Record how many rows the stage has emitted on a worker in this run."""
@@ -201,7 +220,12 @@ class StageRounds:
         is_overdue = self.breaker.state != "closed" and time_s >= self._stop_deadline_s
         if not is_overdue:
             self._overdue_positions = None
-        if is_overdue and not self._is_probing:
+        is_overdue = is_overdue and not self._is_probing
+        if (is_overdue or are_probes_exhausted) and self.inputs.held <= context.earlier_errors:
+            self._checks_retries = False
+            self._count_held_inputs(time_s)
+            return None
+        if is_overdue:
             if not (context.accepts_all_errors and self._failed_probes):
                 if self._has_pending_success(time_s):
                     return self._fault
@@ -221,11 +245,14 @@ class StageRounds:
         elif not context.accepts_all_errors and len(self.inputs.held) >= URGENT_FAILURE_COUNT:
             return self._fault  # So many failures in a row are more likely an outage.
         self._needs_canaries = False
+        self._count_held_inputs(time_s)
+        return None
+
+    def _count_held_inputs(self, time_s: float) -> None:
         self._set_state("closed", time_s)
         self._resolve_failures(self._check_count, is_stage_up=False)
         for position in self.inputs.waiting.copy():
-            self._count_without_check(context.records[position], time_s)
-        return None
+            self._count_without_check(self._context.records[position], time_s)
 
     def _has_pending_success(self, time_s: float) -> bool:
         """Return whether the stage emits rows while a canary or a first output is unfinished.
@@ -403,6 +430,9 @@ class StageRounds:
         # If no canary shows the state of the stage, the calls of other rows do.
         state = canary_state or ("closed" if has_new_success and self._is_proven else None)
         self._resolve_failures(check_index, is_stage_up=state in ("closed", "half_open"))
+        is_refusing = len(self._refused) >= min(len(self.inputs.held), _REFUSED_COUNT)
+        if state == "open" or (state is None and is_refusing):
+            self.inputs.record_outage(breaker.success_time_s, time_s)
         if state is None and (self._has_moved or not self._needs_canaries):
             state = "half_open"
         self._has_moved, self._last_check_s = False, start_s
@@ -412,7 +442,8 @@ class StageRounds:
             self.outage_types.add(self.last_failure.error_type)
         if state is None:
             # A service that has worked is expected back.
-            timeout_s = math.inf if has_succeeded and not has_new_success else MIN_OUTAGE_TIMEOUT_S
+            is_expected = self.inputs.outage_start_s > -math.inf or has_succeeded > has_new_success
+            timeout_s = math.inf if is_expected else MIN_OUTAGE_TIMEOUT_S
             self._probe_timeout_s = timeout_s if self.outage_types else 0.0
             self._start_probe(holder_id, time_s)
         elif state != "open":
@@ -490,7 +521,6 @@ class StageRounds:
             counted = record.list_counted(failure.stage)
             previous_s = counted[-1].end_s - call_s if counted else -math.inf
             is_worker_up = success_times_s[failure.worker_id] >= previous_s
-            record.record_interruption(failure, time_s, is_stage_up=is_stage_up)
             if (
                 is_stage_up
                 and failure.is_executor_healthy
