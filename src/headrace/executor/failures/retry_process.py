@@ -26,6 +26,8 @@ from headrace.units import KIB
 _CHILD_CODE = f"from {retry_child.__name__} import serve_parent; serve_parent()"
 # Random errors give a failed first call and a successful second one in at most 1 of 4 processes.
 _CHECKED_PROCESS_COUNT = 8
+# Every failed call is exposed to that chance, so a verdict about any row needs more processes.
+_REPEATED_PROCESS_COUNT = 24
 
 
 class _Child:
@@ -152,36 +154,44 @@ class RetryProcess:
             if child.failure is None or not self._count_rows(child, data):
                 self._stop_child()
                 return
-        assert child and child.failure
-        raise StageContractError(
-            f"stage {self._stage.name!r} raised {child.failure.error_type} "
-            f"({child.failure.message}) at its first call in {_CHECKED_PROCESS_COUNT} new "
-            "processes, and succeeded at the second. A failed call of a filter or flat_map is "
-            "repeated in a new process, so handle this error within the call or the constructor."
-        )
+        assert child
+        self._refuse_stage("its first call", _CHECKED_PROCESS_COUNT, child.failure)
 
     def _compute_rows(self, data: bytes) -> Iterator[Row]:
+        """Go on to the next child for as long as only a second call for the row succeeds."""
         try:
-            if self._child and self._child.failure:
-                if kept_rows := self._confirm_failure(self._child, data):
-                    yield from kept_rows
+            for _ in range(_REPEATED_PROCESS_COUNT):
+                rows, has_output = None, False
+                if self._child and self._child.failure:
+                    if rows := self._confirm_failure(self._child, data):
+                        yield from rows
+                        return
+                    self._stop_child()
+                if (child := self._start_child()) is None:
+                    assert self._failure  # Otherwise the child of `prepare_call` is still running.
+                    raise self._failure.build_error()
+                try:
+                    for row in child.call_stage(data):
+                        has_output = True
+                        yield row
                     return
-                self._stop_child()
-            if (child := self._start_child()) is None:
-                assert self._failure  # Otherwise the child of `prepare_call` is still running.
-                raise self._failure.build_error()
-            try:
-                yield from child.call_stage(data)
-            finally:
-                if child.failure:
-                    self._failure = child.failure
-                    self._error_keys.add(child.failure.error_key)
+                except Exception:
+                    if rows is None or has_output or not child.failure:
+                        raise
+                finally:
+                    if child.failure:
+                        self._failure = child.failure
+                        self._error_keys.add(child.failure.error_key)
+            self._refuse_stage("the first call for a row", _REPEATED_PROCESS_COUNT, self._failure)
         finally:
             if self._child and self._child.is_busy:
                 self._stop_child()
 
-    def _confirm_failure(self, child: _Child, data: bytes) -> list[Row]:
-        """Raise an error that a new child has had too. Otherwise return a filter's kept row."""
+    def _confirm_failure(self, child: _Child, data: bytes) -> list[Row] | None:
+        """Return a filter's kept row or no row, or None if the call raises a new error.
+
+        An error that a new child has had too is raised.
+        """
         try:
             if self._stage.kind == "filter":
                 return list(child.call_stage(data))
@@ -190,7 +200,17 @@ class RetryProcess:
         except Exception as error:
             if getattr(error, "error_key", None) in self._error_keys:
                 raise
+            return None
         return []
+
+    def _refuse_stage(self, call: str, process_count: int, failure: CallFailure | None) -> NoReturn:
+        assert failure
+        raise StageContractError(
+            f"stage {self._stage.name!r} raised {failure.error_type} ({failure.message}) at {call} "
+            f"in {process_count} new processes, and succeeded at the second. A failed call of a "
+            "filter or flat_map is repeated in a new process, so handle this error within the call "
+            "or the constructor."
+        )
 
     def _count_rows(self, child: _Child, data: bytes) -> int:
         """Return the number of output rows, or 0 if the call raises."""
