@@ -1,14 +1,11 @@
 """A flat_map may get a row again only in a new process, where these rows fail again."""
 
-from contextlib import suppress
-
 import pytest
 
 import headrace as hr
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="each attempt emits rows and fails", strict=False, raises=TimeoutError)
 def test_job_ends_if_rows_of_its_only_input_fail_once_in_every_process(tmp_path):
     failed_keys = set()
 
@@ -22,7 +19,7 @@ def test_job_ends_if_rows_of_its_only_input_fail_once_in_every_process(tmp_path)
     pipeline = rows.flat_map(score_row).write_delta(tmp_path / "table")
     with hr.LocalCluster(memory="1GiB", cpus=1) as cluster:
         job = cluster.client.submit(pipeline)
-        with suppress(hr.JobFailedError):
+        with pytest.raises(hr.JobFailedError, match="handle this error within the call"):
             job.wait(45)
 
-        assert job.get_status().has_ended
+        assert job.get_status().error_count == 0
