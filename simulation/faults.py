@@ -9,7 +9,7 @@ from simulation.cluster import Cluster
 from simulation.coordinator import CoordinatorHost
 from simulation.executor import Executor
 from simulation.network import Host
-from simulation.stage_faults import StageOutage
+from simulation.stage_faults import StageOutage, StageQuota
 from simulation.worker import WorkerHost
 
 Fault = Callable[[Cluster, float], None]
@@ -146,6 +146,16 @@ def throttle_stage(cluster: Cluster, duration_s: float) -> None:
     interrupt_stage(cluster, duration_s, cluster.clock.random.uniform(0.05, 0.95))
 
 
+def limit_stage(cluster: Cluster, duration_s: float) -> None:
+    """Impose a quota, whose windows may be too short for an input."""
+    world, clock, random = cluster.world, cluster.clock, cluster.clock.random
+    stage_index, end_s = random.randrange(len(world.scenario.stages) - 1), clock.now_s + duration_s
+    window_s = duration_s / random.uniform(2, 10)
+    world.stage_outages.append(StageQuota(stage_index, end_s, random.randint(1, 8), window_s))
+
+
+# Where calls are repeated, these are drawn about as often as all other faults together.
+STAGE_FAULTS: list[Fault] = [interrupt_stage, throttle_stage, limit_stage] * 7
 FAULTS: list[Fault] = [
     kill_worker,
     kill_busy_workers,

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from simulation.clock import Clock
 from simulation.cluster import Cluster
-from simulation.faults import FAULTS
+from simulation.faults import FAULTS, STAGE_FAULTS
 from simulation.scenario import Scenario, generate_scenario
 
 # The job must succeed within this much virtual time after the last fault has ended.
@@ -23,17 +23,24 @@ class SeedResult(NamedTuple):
 
 
 def run_seed(
-    seed: int, write_trace: Callable[[str], None] | None = None, scenario: Scenario | None = None
+    seed: int,
+    write_trace: Callable[[str], None] | None = None,
+    scenario: Scenario | None = None,
+    *,
+    repeats_calls: bool = False,
 ) -> SeedResult:
     """Simulate one job, and raise AssertionError at the first step that violates an invariant.
 
     Args:
         write_trace: Called with a line for every fault, event and command.
         scenario: Replaces the scenario that `seed` would generate.
+        repeats_calls: Executors repeat failed calls in place, and stages fail more often.
     """
     clock = Clock(seed, write_trace)
     random = clock.random
     scenario = scenario or generate_scenario(random)
+    if repeats_calls:
+        scenario.enable_retries()
     clock.record_step(
         "scenario", [*scenario.stages, *scenario.workers, *enumerate(scenario.inputs)], []
     )
@@ -43,7 +50,7 @@ def run_seed(
     while not cluster.has_succeeded:
         clock.run_next_timer()
         if fault_count < scenario.fault_count and clock.step_count >= next_fault_step:
-            fault = random.choice(FAULTS)
+            fault = random.choice(FAULTS + STAGE_FAULTS * repeats_calls)
             [duration_s] = random.choices(
                 list(_FAULT_DURATIONS_S), list(_FAULT_DURATIONS_S.values())
             )

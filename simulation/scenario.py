@@ -83,6 +83,8 @@ class Scenario:
     awaits_idle_workers: bool = True
     # Whether a copy of the first worker that computes wrong rows joins after the first commit.
     has_faulty_worker: bool = False
+    # Whether executors repeat a failed call in place. Set it with `enable_retries`.
+    repeats_calls: bool = False
     # Whether memory and credits are checked after every step, which takes most of the time.
     checks_invariants: bool = True
     # The rows of one part, if a stage is splittable, and the share of stored parts that vanish.
@@ -93,13 +95,21 @@ class Scenario:
     executor_classes: ClassVar[dict[str, Any]] = {}
 
     @property
-    def has_control(self) -> bool:
+    def has_canary(self) -> bool:
         """Whether a valid input has rows in every stage."""
         return any(
             not (profile.defect or profile.is_duplicate)
             and self.compute_rows(position, len(self.stages) - 1)
             for position, profile in enumerate(self.inputs)
         )
+
+    def enable_retries(self) -> None:
+        """Repeat failed calls, and mark the stages in which an input can have several rows."""
+        self.repeats_calls, is_expanded = True, False
+        for index, stage in enumerate(self.stages[:-1]):
+            is_retried = is_expanded and not (stage.is_ordered or stage.kind == "fetch")
+            self.stages[index] = replace(stage, is_retried=is_retried)
+            is_expanded |= stage.kind == "flat_map"
 
     def apply_stage(self, row: Row) -> list[Row]:
         position, row_index, stage_index, is_wrong, part_index = row
@@ -186,10 +196,10 @@ def generate_scenario(random: Random) -> Scenario:
         awaits_idle_workers=random.random() < 0.5,
     )
     # A stage that succeeds for no input stops the job by design.
-    needs_control = any(
+    needs_canary = any(
         item.defect in ("exception", "sticky", "crash", "hang") for item in scenario.inputs
     )
-    while needs_control and not scenario.has_control:
+    while needs_canary and not scenario.has_canary:
         scenario.inputs.append(InputProfile(row_count=2))
     return scenario
 

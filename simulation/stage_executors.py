@@ -7,6 +7,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from headrace.batch.sequence import extend_path, is_last_path
+from headrace.executor.failures.retries import CallRetries
 from headrace.protocol.messages.executor import (
     AttemptsFailed,
     DiscardAttempts,
@@ -18,7 +19,7 @@ from headrace.protocol.messages.executor import (
 )
 from headrace.protocol.messages.parts import RejectedParts
 from headrace.protocol.messages.segment import Segment
-from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.protocol.status_cell import BACKOFF, NO_ATTEMPT
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from simulation.arena import get_input_position
@@ -39,7 +40,6 @@ class StageExecutor(Executor):
         super().__init__(host, command)
         self.output = SegmentWriter(self)
         self.abandoned_ids: set[int] = set()
-        self._row_key = 0
         self._calls = StageCalls(
             self.clock, host.worker.world.stage_outages, len(self.scenario.stages)
         )
@@ -63,6 +63,7 @@ class StageExecutor(Executor):
     def handle_message(self, message: SupervisorMessage) -> Coroutine[None]:
         if isinstance(message, RunTask):
             self.task, self.busy_s = message, 0.0
+            self._calls.retry_budget.begin_task(message)
             yield from self.run_task(message)
             self.output.emit_block()
             self.abandoned_ids.clear()
@@ -70,11 +71,33 @@ class StageExecutor(Executor):
             self.output.request_block(0)
 
     def call_stage(self, rows: list[Row]) -> Coroutine[int | None]:
-        """Return the heap that the call holds until its output is written, or None if it raised."""
+        """Return the heap that the call holds until its output is written, or None if it raised.
+
+        Unless the scenario `repeats_calls`, the coordinator's rounds alone tell failures apart.
+        """
+        stage, retries = self.scenario.stages[rows[0].stage_index], None
+        attempt_id = self.status.read_status().attempt_id
+        while isinstance(result := (yield from self._run_call(rows)), Exception):
+            retries = retries or CallRetries(
+                self._calls.retry_budget,
+                has_other_rows=stage.is_retried,
+                row_count=len(rows),
+                attempt_id=attempt_id,
+            )
+            may_repeat = self.scenario.repeats_calls and not stage.is_ordered
+            if not may_repeat or (delay_s := retries.plan_retry(result)) is None:
+                self._calls.record_failure(result, attempt_id, rows[-1].row_index)
+                return None
+            self.status.begin_step(BACKOFF + rows[0].stage_index - self.stage_index)
+            yield delay_s
+        if retries:
+            retries.record_success()
+        return result
+
+    def _run_call(self, rows: list[Row]) -> Coroutine[int | Exception]:
         stage_index = rows[0].stage_index
         self.status.begin_step(stage_index - self.stage_index)
         profiles = [self.scenario.inputs[row.position] for row in rows]
-        self._row_key = rows[-1].row_index
         defects = [self.scenario.trigger_defect(row) for row in rows]
         size_bytes = sum([item.heap_bytes for item in profiles if item.stage_index == stage_index])
         yield from self.allocate_heap(OVERSIZED_BYTES if "oversized" in defects else size_bytes)
@@ -87,9 +110,9 @@ class StageExecutor(Executor):
             self.exit_process(-signal.SIGSEGV)
         if "hang" in defects or not self.is_alive:
             yield _HANG_S
-        if not self._calls.finish_call(stage_index, self.status.read_status().attempt_id, defects):
+        if error := self._calls.draw_error(stage_index, defects):
             self.free_heap(size_bytes)
-            return None
+            return error
         return size_bytes
 
     def apply_stage(self, row: Row) -> list[Row]:
@@ -99,10 +122,7 @@ class StageExecutor(Executor):
 
     def fail_attempt(self, attempt_id: int) -> None:
         stage = self.status.read_status().select_stage(self.stages)
-        # A real executor reports `row_key=0` like this until a retry in place has helped.
-        failure = replace(
-            self._calls.get_last_failure(), stage=stage.name, exact_row_key=self._row_key
-        )
+        failure = replace(self._calls.get_last_failure(), stage=stage.name)
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptsFailed({attempt_id: failure}))
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from headrace.protocol.messages.job import WorkerSpec
 from simulation.network import Host, Network
 from simulation.scenario import Scenario
-from simulation.stage_faults import StageOutage
+from simulation.stage_faults import StageFault
 from simulation.table import Store, Table
 
 
@@ -31,6 +31,6 @@ class World:
     coordinator_address: str = "coordinator"
     # The worker at this address computes wrong rows.
     faulty_address: str | None = None
-    stage_outages: list[StageOutage] = field(default_factory=list)
+    stage_outages: list[StageFault] = field(default_factory=list)
     # The latest worker at each address, which may be dead.
     workers: dict[str, WorkerProcess] = field(default_factory=dict)

@@ -6,13 +6,13 @@ Without this, one refused row would restart its whole input, and a long input wo
 import functools
 import io
 import math
-import random
 import sys
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from dataclasses import dataclass
+from random import Random
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 
@@ -45,10 +45,18 @@ _MAX_COPIED_ROW_BYTES = 16 * MIB
 _MAX_TIMEOUT_COUNT = 4096
 
 
+class RetryClock(Protocol):
+    """The functions of the module `time` that a simulation replaces."""
+
+    def monotonic(self) -> float: ...
+
+    def time(self) -> float: ...
+
+
 @dataclass(slots=True)
 class _TokenBucket:
+    refill_time_s: float
     tokens_s: float = _INITIAL_TOKENS_S
-    refill_time_s: float = field(default_factory=lambda: time.monotonic())
     has_recovered: bool = False
 
     def refill_tokens(self, now_s: float) -> None:
@@ -74,7 +82,11 @@ class RetryBudget:
         max_copy_bytes: int = _MAX_COPIED_ROW_BYTES,
         get_attempt_id: Callable[[], int] = lambda: NO_ATTEMPT,
         is_evidence: Callable[[BaseException, int], bool] = lambda *_: True,
+        clock: RetryClock | None = None,
+        random: Random | None = None,
     ) -> None:
+        self.clock: RetryClock = clock or time
+        self._random = random or Random()
         # The largest row that is copied for an input that has already had to start again.
         self.max_copy_bytes = max_copy_bytes
         self.is_retry = False
@@ -82,7 +94,7 @@ class RetryBudget:
         self.expects_failures = False
         self._get_attempt_id = get_attempt_id
         self._is_evidence = is_evidence
-        self.buckets = defaultdict[str, _TokenBucket](_TokenBucket)
+        self.buckets = defaultdict[str, _TokenBucket](lambda: _TokenBucket(self.clock.monotonic()))
         # By attempt id, oldest first.
         self._timeouts_s: dict[int, float] = {}
 
@@ -100,6 +112,13 @@ class RetryBudget:
         attempt_id = self._get_attempt_id() if attempt_id is None else attempt_id
         timeout_s = self._timeouts_s.get(attempt_id, 0.0)
         return timeout_s if timeout_s and self._is_evidence(error, attempt_id) else 0.0
+
+    def compute_delay(self, elapsed_s: float) -> float:
+        """Return the delay before the next try of a call that has failed for `elapsed_s`."""
+        if elapsed_s / 2 < _MAX_DELAY_S:
+            return max(elapsed_s / 2, _MIN_DELAY_S) * self._random.uniform(0.5, 1)
+        # Long waits end together. With jitter, the first executor would use a quota's whole window.
+        return _MAX_DELAY_S - self.clock.time() % _MAX_DELAY_S
 
     def select_row_key(self, error: BaseException, row_key: int) -> int:
         """Return the `Failure.row_key` of a call that was repeated in place, at `row_key`.
@@ -142,7 +161,7 @@ class CallRetries:
         """Return the delay before the next try of the call, or None if it has failed for good."""
         if not may_be_transient(error):
             return None
-        now_s, bucket = time.monotonic(), self._budget.buckets[type(error).__name__]
+        now_s, bucket = self._budget.clock.monotonic(), self._budget.buckets[type(error).__name__]
         if bucket is not self._bucket:
             bucket.refill_tokens(now_s)
             self._start_s = self._start_s if self._bucket else now_s
@@ -154,7 +173,7 @@ class CallRetries:
         self._timeout_s = min(max(self._timeout_s, bucket.tokens_s / 2), self._max_timeout_s)
         elapsed_s = now_s - self._start_s
         if elapsed_s < self._timeout_s:
-            delay_s = _compute_delay(elapsed_s)
+            delay_s = self._budget.compute_delay(elapsed_s)
         elif self.retry_count < self._count_free_retries(bucket):
             delay_s = 0.0
         else:
@@ -165,7 +184,7 @@ class CallRetries:
 
     def record_success(self) -> None:
         if self._bucket:
-            self._bucket.deposit_tokens(time.monotonic() - self._start_s)
+            self._bucket.deposit_tokens(self._budget.clock.monotonic() - self._start_s)
             self._bucket.has_recovered = True
 
     def repeat_call(
@@ -294,13 +313,6 @@ def _resume_generator(held_rows: HeldRows, rows: Iterator[Any]) -> Iterator[Any]
     while held_rows:
         yield held_rows.popleft()
     yield from rows
-
-
-def _compute_delay(elapsed_s: float) -> float:
-    if elapsed_s / 2 < _MAX_DELAY_S:
-        return max(elapsed_s / 2, _MIN_DELAY_S) * random.uniform(0.5, 1)
-    # Long waits end together. With jitter, the first executor would use a whole window of a quota.
-    return _MAX_DELAY_S - time.time() % _MAX_DELAY_S
 
 
 def copy_values(row: Row) -> Row | None:
