@@ -33,7 +33,6 @@ def test_ranges_cover_each_unit_once_with_stored_parts_of_the_same_digest(weight
     [
         pytest.param(1.0, 4, 1000, 20, id="the decoder is the limit"),
         pytest.param(0.01, 50, 500, 10, id="the model is the limit"),
-        pytest.param(0.01, 50, 0, 50, id="unmeasured, with cheap rows"),
         pytest.param(0.001, 1, 1000, 200, id="a short input"),
     ],
 )

@@ -17,6 +17,11 @@ pytestmark = pytest.mark.slow
 
 # Over a minute of the model's time.
 ROW_COUNT = 4000
+VIDEO_ENCODINGS = {
+    "video": ("mp4", ""),
+    "video without an index": ("mpegts", ""),
+    "video whose parts fail their check": ("mp4", "intra-refresh=1"),
+}
 
 
 def build_source(kind, directory):
@@ -28,8 +33,15 @@ def build_source(kind, directory):
         noise = np.random.default_rng(0).uniform(-0.5, 0.5, (1, ROW_COUNT * 2205))
         path.write_bytes(encode_audio(noise.astype(np.float32), 22050, "adts", "aac"))
     else:
-        path.write_bytes(encode_video(build_noise(ROW_COUNT, 16, 16), container_format="mpegts"))
-    source = hr.from_items([{"input_id": "long", "uri": str(path)}]).fetch()
+        container_format, parameters = VIDEO_ENCODINGS[kind]
+        options = {"x264-params": f"keyint=10:scenecut=0:bframes=0:{parameters}"}
+        data = encode_video(
+            build_noise(ROW_COUNT, 32, 64),
+            container_format=container_format,
+            codec_attributes={"options": options | {"preset": "ultrafast"}},
+        )
+        path.write_bytes(data)
+    source = hr.from_items([{"input_id": "long", "uri": str(path)}]).fetch(mode="file")
     return source.decode_audio(window_s=0.1) if kind == "audio" else source.decode_video()
 
 
@@ -86,8 +98,9 @@ def list_row_indexes(parts, rows_per_unit=10):
     return {index for indexes in ranges for index in indexes}
 
 
-@pytest.mark.parametrize(("kind", "rows_per_unit"), [("split", 10), ("audio", 1), ("video", 1)])
-def test_retry_after_a_killed_worker_skips_the_stored_parts(cluster, kind, rows_per_unit):
+@pytest.mark.parametrize("kind", ["split", "audio", *VIDEO_ENCODINGS])
+def test_retry_after_a_killed_worker_skips_the_stored_parts(cluster, kind):
+    rows_per_unit = 10 if kind in ("split", "video") else 1
     job = LongJob(cluster, kind)
     parts = job.wait_for_parts()
     assert read_rows(job.table_uri) == []

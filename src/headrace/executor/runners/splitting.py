@@ -28,16 +28,20 @@ from headrace.executor.runners.output import Destination, SegmentWriter
 from headrace.executor.stages import Rows, validate_row, validate_rows
 from headrace.executor.state_checks.isolation import isolate_row
 from headrace.protocol.messages.executor import RunTask
-from headrace.protocol.messages.parts import PART_S, PartId, PartMarker, SplitOptions
+from headrace.protocol.messages.parts import (
+    INITIAL_PART_ROWS,
+    PART_S,
+    PartId,
+    PartMarker,
+    SplitOptions,
+)
 from headrace.protocol.messages.segment import Segment
 from headrace.units import format_size
 
 logger = logging.getLogger(__name__)
 
-# A decoder's part with less CPU time would not repay the opening of its file.
+# Idle executors share no part with less CPU time, which would not repay a request.
 _MIN_PART_COST_S = 0.5
-# `RunTask.part_rows` until a task has been measured.
-_DEFAULT_PART_ROWS = 256
 # Bounds the segments that one input adds to the supervisor's queues.
 _MAX_PART_COUNT = 1024
 # The rows of one call of `split=` are held in the heap and in the arena.
@@ -82,10 +86,7 @@ def plan_ranges(weights: NDArray[Any], stored_ranges: Sequence[UnitRange]) -> li
 def compute_weights(split: RowSplit, part_rows: int) -> NDArray[Any]:
     """Return each unit's share of a part, which the decoder's or a later stage's time limits."""
     costs_s, row_counts = np.asarray(split.costs_s, float), np.asarray(split.row_counts, float)
-    row_weights = row_counts / (part_rows or _DEFAULT_PART_ROWS)
-    if not part_rows:
-        row_weights = np.minimum(row_weights, costs_s / _MIN_PART_COST_S)
-    weights: NDArray[Any] = np.maximum(costs_s / PART_S, row_weights)
+    weights: NDArray[Any] = np.maximum(costs_s / PART_S, row_counts / part_rows)
     return weights
 
 
@@ -160,6 +161,10 @@ class InputSplitter:
         self._is_whole_input = self._stores_parts = False
         self._row_count = 0
 
+    @property
+    def _part_rows(self) -> int:
+        return self._task.part_rows or INITIAL_PART_ROWS
+
     def take_row_count(self) -> int:
         """Return how many rows the stage has passed on since the last call."""
         row_count, self._row_count = self._row_count, 0
@@ -189,13 +194,19 @@ class InputSplitter:
             return self._call_split_function(row) if is_splittable else self._run_rows([row])
         decoder: Any = self._instance.function
         # A subclass that only inherits the method may compute its rows from all earlier ones.
-        if "plan_split" in vars(type(decoder)) and not self._options.is_unsplit:
+        if "plan_split" in vars(type(decoder)) and not self._is_unsplit(row):
             is_needed = self._is_whole_input or self._task.min_part_count > 1
             if is_needed and (split := decoder.plan_split(row)):
                 return self._run_rows(self._divide_units(row, split))
         if self._stage.is_deterministic and self._stores_parts:
             return self._resume_pass(row)
         return self._run_rows([row])
+
+    def _is_unsplit(self, row: Row) -> bool:
+        """Stored parts of one pass show that a check has failed, perhaps on another worker."""
+        if self._options.is_unsplit or not (self._options.stored_parts and self._is_whole_input):
+            return self._options.is_unsplit
+        return bool(self._select_stored_ranges(_format_pass_digest(row)))
 
     def _run_rows(self, rows: list[Row]) -> Rows:
         return self._run_stage(rows.pop() for _ in range(len(rows)))
@@ -247,7 +258,7 @@ class InputSplitter:
         def build_rows(start: int, stop: int) -> list[Row]:
             return [split.build_part(start, stop)]
 
-        weights = compute_weights(split, self._task.part_rows)
+        weights = compute_weights(split, self._part_rows)
         is_long = self._is_whole_input and (weights.sum() > 1.5 or self._options.stored_parts)
         part_count = min(self._task.min_part_count, int(sum(split.costs_s) / _MIN_PART_COST_S))
         if (is_long or part_count > 1) and (digest := _try_digest_row("units", row)):
@@ -285,7 +296,7 @@ class InputSplitter:
         The chain asks for a row only after it has appended the output of all earlier ones.
         """
         output, records = self._output, self._run_rows([dict(row)])
-        marker_rows = math.ceil((self._task.part_rows or _DEFAULT_PART_ROWS) / _MARKERS_PER_PART)
+        marker_rows = math.ceil(self._part_rows / _MARKERS_PER_PART)
         # None until a marker needs it, and empty if the row has none.
         digest: str | None = None
         stored_ranges: list[UnitRange] = []

@@ -4,6 +4,8 @@ from msgspec import Struct
 
 # The work that one part should take, in wall time.
 PART_S = 20.0
+# The rows of a part until their rate is measured. A model of 150 ms per row takes `PART_S`.
+INITIAL_PART_ROWS = 128
 
 
 class PartId(Struct, frozen=True, order=True, array_like=True, gc=False):

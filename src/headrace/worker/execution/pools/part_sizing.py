@@ -3,7 +3,7 @@
 import math
 
 from headrace.protocol.messages.executor import RunTask, TaskDone
-from headrace.protocol.messages.parts import PART_S
+from headrace.protocol.messages.parts import INITIAL_PART_ROWS, PART_S
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.dataflow import Dataflow
 
@@ -15,8 +15,10 @@ def add_split_options(context: RunContext, flow: Dataflow, stage_index: int, tas
     """Complete `task` for an executor that has the splittable stage at `stage_index`."""
     attempts = (flow.attempts[segment.attempt_id] for segment in task.segments)
     task.split_options = {a.attempt_id: a.split_options for a in attempts if a.split_options}
-    if (rate := context.split_row_rate).weight:
-        task.part_rows = math.ceil(PART_S * rate.mean)
+    rate = context.split_row_rate
+    # The first rows only fill a queue, at any speed, so a short measurement is not extrapolated.
+    row_count = math.ceil(rate.mean * min(PART_S, rate.weight))
+    task.part_rows = row_count if rate.weight >= PART_S else max(row_count, INITIAL_PART_ROWS)
     if context.is_out_of_inputs:
         row_count = sum([queue.row_count for queue in flow.queues[: stage_index + 1]])
         task_count = _ENDING_TASKS_PER_CORE * context.spec.cpu_count
