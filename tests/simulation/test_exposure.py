@@ -2,6 +2,7 @@
 
 import pytest
 
+from headrace.protocol.status_cell import IDLE
 from headrace.units import MIB
 from simulation.churn.scenario import ChurnScenario, ChurnWorkload
 from simulation.clock import Clock
@@ -13,9 +14,9 @@ pytestmark = pytest.mark.slow
 ROW_S = 0.5
 
 
-def start_cluster(worker_count, durations_s):
+def start_cluster(worker_count, durations_s, write_trace=None):
     """Return a cluster with one input for each of `durations_s`, which is its model time."""
-    clock = Clock(0)
+    clock = Clock(0, write_trace)
     workload = ChurnWorkload(worker_count=worker_count, row_s=ROW_S, load_s=5)
     scenario = ChurnScenario(workload, clock.random)
     scenario.inputs = [InputProfile(int(time_s / ROW_S), 4 * MIB, 1e-4) for time_s in durations_s]
@@ -31,6 +32,10 @@ def run_until(cluster, condition):
 def advance_time(cluster, duration_s):
     end_s = cluster.clock.now_s + duration_s
     run_until(cluster, lambda: cluster.clock.now_s >= end_s)
+
+
+def is_decoding(executor):
+    return executor.stage_index == 0 and executor.status.read_status().activity != IDLE
 
 
 def measure_model_time(cluster):
@@ -57,12 +62,15 @@ def test_last_long_input_feeds_the_models_of_all_workers():
 
 
 def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input():
-    cluster = start_cluster(2, [100])
+    lines = []
+    cluster = start_cluster(2, [100], lines.append)
     advance_time(cluster, 20)
     workers = cluster.world.workers.values()
-    owner, peer = sorted(workers, key=lambda host: -len(host.run.executors))
+    owner, peer = sorted(
+        workers, key=lambda host: not any(map(is_decoding, host.run.executors.values()))
+    )
     assert peer.has_attempts
-    decoders = [item for item in owner.run.executors.values() if item.stage_index == 0]
+    decoders = list(filter(is_decoding, owner.run.executors.values()))
     for decoder in decoders:
         decoder.pause()
     advance_time(cluster, 8)
@@ -73,7 +81,8 @@ def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input():
         decoder.resume()
     run_until(cluster, lambda: cluster.has_succeeded)
 
-    assert measure_model_time(cluster) == 100
+    assert not any("LinkLost" in line or "lost_worker_id='" in line for line in lines)
+    assert measure_model_time(cluster) < 110  # The idle peer has started a copy.
 
 
 @pytest.mark.parametrize(("timeout_s", "expected_count"), [(60, 1), (30, 0), (0, 0)])

@@ -301,7 +301,7 @@ class WorkerState:
         self._links.handle_tick(tick.silent_link_ids)
         self._supervision.settle_failures()  # A release must not replace their result.
         self._links.release_attempts(self._supervision.executors.values())
-        self._drain.handle_tick()
+        self._drain.handle_tick(self._supervision.executors.values())
         if now_s >= self._next_heartbeat_s and not self._context.is_provisional:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s
             self._send_heartbeat()

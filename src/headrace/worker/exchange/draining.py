@@ -1,11 +1,13 @@
 """Leaving a run without wasting work: neither this worker's nor that of its peers."""
 
 import math
+from collections.abc import Iterable
 
 from headrace.protocol.messages.control import AnnounceDrain
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.attempts.lease_buffer import find_queued_inputs
+from headrace.worker.execution.pools.executor_state import ExecutorState
 
 # The end of a drain is kept for the last upload and commit, or for the rewrites that held bundles
 # need, up to a share of its timeout.
@@ -19,7 +21,7 @@ def compute_grace_period(timeout_s: float, *, has_rewrites: bool) -> float:
 
 
 class Drain:
-    """Started inputs run until the deadline: the remaining length of a generator is unknown."""
+    """An input that makes progress runs until the deadline, because its length is unknown."""
 
     def __init__(self, context: RunContext, flow: Dataflow) -> None:
         self._context = context
@@ -32,15 +34,21 @@ class Drain:
         if not context.is_draining:
             context.is_draining = True
             context.send_to_coordinator(AnnounceDrain(context.run_id))
-            self.handle_tick()
+            self.handle_tick(())
 
-    def handle_tick(self) -> None:
-        """End the attempts that cost nothing to end, and after the deadline all unfinished ones."""
+    def handle_tick(self, executors: Iterable[ExecutorState]) -> None:
+        """End the attempts that will not finish in time, so that other workers start them."""
         context, flow = self._context, self._flow
         if not context.is_draining:
             return
         # The deadline could cut these short.
         flow.settle_attempts([a.attempt_id for a in find_queued_inputs(context, flow)], "retry")
-        if context.now_s > self._deadline_s:
+        # An input that has waited this long for older ones would probably take as long itself.
+        remaining_s = self._deadline_s - context.now_s
+        for executor in executors:
+            if executor.blocked_s > max(0.0, remaining_s):
+                attempt_ids = [s.attempt_id for s in executor.list_segments() if not s.path]
+                flow.settle_attempts(attempt_ids, "retry")
+        if remaining_s < 0:
             attempts = flow.attempts.values()
             flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")

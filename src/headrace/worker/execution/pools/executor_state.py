@@ -67,6 +67,8 @@ class ExecutorState:
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
     # How long the step in `status` has run, excluding waits for memory or credit, and pauses.
     step_s: float = 0.0
+    # How long the step in `status` has waited for output credit.
+    blocked_s: float = 0.0
     # How long a signal has kept the process stopped.
     paused_s: float = 0.0
     # The part of `step_s` for which it was not sleeping.
@@ -143,6 +145,8 @@ class ExecutorState:
     def record_sample(self, sample: ExecutorSample, elapsed_s: float) -> None:
         is_stopped = sample.process_state == "stopped"
         is_in_stage = sample.status.activity < BACKOFF
+        is_blocked = sample.status.activity == BLOCKED and sample.status.step == self.status.step
+        self.blocked_s = self.blocked_s + elapsed_s if is_blocked else 0.0
         if sample.status.step != self.status.step:
             self.step_s = self.step_running_s = 0.0
         elif is_in_stage and not (is_stopped or self.waiting_count or sample.awaits_agreement):
