@@ -30,6 +30,14 @@ def test_invalid_row_with_a_random_value_and_no_index_takes_few_attempts():
     assert count_attempts(lambda key: {"row_key": key, "exact_row_key": key}) < 20
 
 
+@pytest.mark.parametrize("row_keys", [(0, 7), (7, 0)])
+def test_two_crashes_at_one_index_suffice_although_it_was_one_executors_first_row(row_keys):
+    def build_fields(count):
+        return {"kind": "crash", "row_key": row_keys[count % 2], "row_index": 3}
+
+    assert count_attempts(build_fields) == 2
+
+
 def test_failures_at_different_indexes_remain_different():
     attempt_count = count_attempts(
         lambda key: {"row_key": key, "exact_row_key": key, "row_index": key}

@@ -118,11 +118,13 @@ class FailureRecord(Struct, gc=False):
     def find_row_key(self, failure: Failure) -> int | None:
         """Return the `row_key` of the first counted failure at the same `row_index`, or its own.
 
-        A row with a random value has another checksum in each attempt. The key 0 names no row.
+        A row with a random value has another checksum in each attempt. The key 0 names no row,
+        except in a crash or timeout, where it is that of any executor's first row of an attempt.
         """
-        if failure.row_key and failure.row_index is not None:
+        is_fatal = failure.kind in ("crash", "timeout")
+        if (failure.row_key or is_fatal) and failure.row_index is not None:
             for earlier, *_ in self.list_counted(failure.stage):
-                if earlier.row_key and earlier.row_index == failure.row_index:
+                if (earlier.row_key or is_fatal) and earlier.row_index == failure.row_index:
                     return earlier.row_key
         return failure.row_key
 
