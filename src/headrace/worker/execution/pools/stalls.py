@@ -45,12 +45,13 @@ class StallHandler:
             self._preempt_youngest()
 
     def list_stalled_inputs(self) -> dict[int, int]:
-        """Return the stage index by position, for the calls that have outlasted a short outage."""
+        """Return the stage index by position, for the calls that another attempt should confirm."""
         indexes = {}
         for pool in self._pools:
             for executor in [*pool.executors, *pool.detached]:
                 attempt_ids = executor.list_stalled_calls()
-                attempt_ids.update(executor.stalled_ids if _is_long(executor) else ())
+                if _is_long(executor) and pool.monitor.is_overdue(executor):
+                    attempt_ids.update(executor.stalled_ids)
                 for attempt in filter(None, map(self._flow.attempts.get, attempt_ids)):
                     offset = executor.status.activity * (len(pool.stages) > 1)
                     indexes[attempt.position] = pool.stage_index + offset
