@@ -18,6 +18,8 @@ pytestmark = pytest.mark.slow
 
 DECODER, MODEL = 0, 1
 TIMEOUT_S = 120
+# Two attempts at each of 36 spinning calls take 18 timeouts on four cores.
+DEADLINE_S = 30 * TIMEOUT_S
 
 
 class RecordingClock(Clock):
@@ -56,7 +58,7 @@ class Job:
     def _run_until(self, is_done):
         while not is_done():
             self.clock.run_next_timer()
-            assert self.clock.now_s < 10 * TIMEOUT_S
+            assert self.clock.now_s < DEADLINE_S
         return self.clock.now_s
 
 
