@@ -181,11 +181,25 @@ def test_worker_whose_scratch_disk_fills_is_excluded(s3_cluster):
     s3_cluster.finish_job()
 
 
-def test_full_store_stops_the_job_resumably(s3_cluster, store_proxy):
-    s3_cluster.add_worker()
+@pytest.mark.slow
+def test_full_store_holds_the_job_until_it_has_space(s3_cluster, store_proxy):
+    worker = s3_cluster.add_worker()
     s3_cluster.start_job()
     store_proxy.is_full = True
-    expect_job_failure(s3_cluster, "XMinioStorageFull")
+    assert "XMinioStorageFull" in wait_for_exclusion(s3_cluster, worker)
+    status = s3_cluster.job.get_status()
+    assert status.is_waiting and "XMinioStorageFull" in status.message
+    store_proxy.is_full = False
+    assert s3_cluster.finish_job().error_count == 0
+
+
+@pytest.mark.slow
+def test_job_that_is_cancelled_while_the_store_is_full_can_be_resumed(s3_cluster, store_proxy):
+    worker = s3_cluster.add_worker()
+    s3_cluster.start_job()
+    store_proxy.is_full = True
+    wait_for_exclusion(s3_cluster, worker)
+    s3_cluster.job.cancel()
     store_proxy.is_full = False
     assert resume_job(s3_cluster).skipped_count > 0
 
