@@ -68,6 +68,10 @@ class StoreAccessError(StorageError):
     """The store is unusable: invalid credentials, a missing bucket, a full or read-only disk."""
 
 
+class StoreFullError(StoreAccessError):
+    """The disk, quota or bucket has no space, which another program may free at any time."""
+
+
 def is_transient_status(status: int) -> bool:
     """Return whether a request that got this HTTP status may succeed when it is repeated."""
     # 460 and 499 are what load balancers, nginx and MinIO say about a connection that broke.

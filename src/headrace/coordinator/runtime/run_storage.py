@@ -24,6 +24,7 @@ from headrace.coordinator.runtime.replay_inputs import ReplayInputs
 from headrace.coordinator.runtime.source_tables import check_other_table, check_withdrawn_ids
 from headrace.errors import TableError
 from headrace.protocol.messages.admission import Admission
+from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.job import InputRecord, JobSpec
 from headrace.protocol.messages.outcome import ErrorEntry, TypeCheck
 from headrace.protocol.messages.scan import ScanResult
@@ -98,6 +99,7 @@ class RunStorage:
             self._inputs = InputSpool(self.manifest, self._scratch_directory)
             cleanup.enter_context(closing(self._inputs))
             self._cleanup = cleanup.pop_all()
+        self.store.full_timeout_s = OUTAGE_TIMEOUT_S
         self._extender = ManifestExtender(self.manifest, self.committer, self._scratch_directory)
         self._retries = ErrorRetries(self.committer.read_error_rows)
         self._versions = VersionCache(self._inputs)

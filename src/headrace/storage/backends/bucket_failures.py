@@ -14,6 +14,7 @@ from headrace.storage.failures import (
     ObjectExistsError,
     ObjectNotFoundError,
     StoreAccessError,
+    StoreFullError,
     StoreUnavailableError,
     UnexpectedResponseError,
     is_transient_status,
@@ -67,7 +68,9 @@ def classify_response(status: int, body: str, action: Action) -> tuple[type[Stor
     reason = f"HTTP {status} {code}".rstrip()
     if code.startswith("KMS.") and (code == "KMS.ThrottlingException" or status >= 500):
         return CredentialsUnavailableError, reason
-    if code in _TRANSIENT_CODES or (is_transient_status(status) and code != "XMinioStorageFull"):
+    if code == "XMinioStorageFull":
+        return StoreFullError, reason
+    if code in _TRANSIENT_CODES or is_transient_status(status):
         return StoreUnavailableError, reason
     if _CLOCK_SKEW_PATTERN.search(message):
         return StoreAccessError, f"{reason}: this machine's clock differs from the store's"

@@ -14,6 +14,7 @@ from headrace.storage.failures import (
     ObjectExistsError,
     ObjectNotFoundError,
     StoreAccessError,
+    StoreFullError,
     StoreUnavailableError,
     retry_while_unavailable,
 )
@@ -251,6 +252,8 @@ def translate_os_error(error: OSError, path: str | Path, *, is_write: bool = Fal
     message = f"cannot {action}: {error.strerror}"
     if error.errno in _TRANSIENT_ERRNOS:
         return StoreUnavailableError(message)
+    if error.errno in (errno.ENOSPC, errno.EDQUOT):
+        return StoreFullError(message)
     if is_write or error.errno in _MACHINE_ERRNOS:
         return StoreAccessError(message)
     if error.errno in (errno.ENOENT, errno.ENOTDIR):

@@ -3,6 +3,7 @@
 import itertools
 import logging
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -16,6 +17,8 @@ from headrace.storage.failures import (
     ObjectExistsError,
     ObjectNotFoundError,
     StoreAccessError,
+    StoreFullError,
+    StoreUnavailableError,
     UnexpectedResponseError,
     retry_while_unavailable,
 )
@@ -86,6 +89,8 @@ class TableStore:
         self.backend = open_store(self.uri)
         self.stop = stop or threading.Event()
         self.commit_guard = CommitGuard(self.stop)
+        # For this long, an operation treats a full store as an unavailable one.
+        self.full_timeout_s = 0.0
         self._timeout_s = timeout_s
 
     def read(self, path: str) -> bytes:
@@ -158,4 +163,14 @@ class TableStore:
             self._retry(partial(self.backend.delete, paths[start : start + _PATHS_PER_DELETION]))
 
     def _retry(self, operation: Callable[[], T]) -> T:
-        return retry_while_unavailable(operation, timeout_s=self._timeout_s, stop=self.stop)
+        deadline_s = time.monotonic() + self.full_timeout_s
+
+        def run_once() -> T:
+            try:
+                return operation()
+            except StoreFullError as error:
+                if time.monotonic() >= deadline_s:
+                    raise
+                raise StoreUnavailableError(str(error)) from error
+
+        return retry_while_unavailable(run_once, timeout_s=self._timeout_s, stop=self.stop)
