@@ -154,6 +154,8 @@ class CoordinatorHost(Host):
                 self._run_operation(job_id, self._apply_commit)
             case commands.DeleteParts(_, parts):
                 self._world.table.delete_parts(parts)
+            case commands.CheckOwnership():
+                pass  # It only makes a fenced job fail sooner.
             case commands.FinishRewrite(job_id, task_id, outcome):
                 task = self._awaited_tasks.pop(task_id)
                 if isinstance(outcome, RewriteResult) and outcome.file:

@@ -164,6 +164,20 @@ def test_missing_and_damaged_parts_are_computed_again(cluster):
     assert intact and computed_rows.isdisjoint(list_row_indexes(intact))
 
 
+def test_deletion_stops_a_job_that_only_stores_parts(cluster):
+    job = LongJob(cluster)
+    job.wait_for_parts()
+
+    hr.delete_inputs(job.table_uri, ["long"])
+
+    with pytest.raises(hr.JobFailedError):
+        job.job.wait(TIMEOUT_S)
+    assert len(job.list_computed_rows(0)) < ROW_COUNT
+    cluster.workers[0].kill_processes()
+    vacuum_table(job.table_uri)
+    assert list_parts(job.store) == []
+
+
 @pytest.mark.parametrize("operation", ["vacuum", "delete"])
 def test_parts_of_a_cancelled_job_are_removed(cluster, operation):
     job = LongJob(cluster)

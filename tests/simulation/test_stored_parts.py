@@ -4,6 +4,8 @@ from random import Random
 
 import pytest
 
+from simulation.churn.runner import run_churn
+from simulation.churn.scenario import ChurnWorkload
 from simulation.runner import run_seed
 from simulation.scenario import generate_scenario, make_splittable
 
@@ -29,3 +31,15 @@ def generate_split_scenario(seed):
 @pytest.mark.parametrize("seed", [*range(40), *VANISHING_PART_SEEDS])
 def test_invariants_hold(seed):
     assert run_seed(seed, scenario=generate_split_scenario(seed)).step_count > 0
+
+
+@pytest.mark.slow
+def test_input_that_outlasts_every_worker_finishes_during_the_churn():
+    # A worker lives from 15 to 45 s, and the input takes at least 60 s.
+    workload = ChurnWorkload(
+        worker_count=1, work_s=60, input_s=120, part_s=5, row_s=0.5, load_s=2, churn_share=2.0
+    )
+
+    result = run_churn(0, workload)
+
+    assert result.removal_count >= 2 and result.elapsed_s < workload.churn_end_s

@@ -145,6 +145,12 @@ class DeleteParts(Struct):
     parts: list[PartId]
 
 
+class CheckOwnership(Struct):
+    """Fail as a commit would if another writer has opened the table. It has no other result."""
+
+    job_id: str
+
+
 class FinishRewrite(Struct):
     """Pass on the outcome of one task of `RewritesRequested`."""
 
@@ -212,6 +218,7 @@ Command = (
     | Commit
     | ExtendManifest
     | DeleteParts
+    | CheckOwnership
     | FinishRewrite
     | CompareOutputs
     | ApplyVerdict

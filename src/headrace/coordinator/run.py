@@ -593,6 +593,8 @@ class Run:
         self._pairing.schema = self._outcomes.schema
 
     def _handle_parts(self, worker_id: str, report: control.ReportParts, time_s: float) -> None:
+        if self.leases.outstanding and self._commits.is_empty:
+            self._parts.check_ownership_if_due(time_s)
         if self._parts.handle_report(report, self.leases.outstanding):
             self._record_upload(worker_id, time_s)
             self._failures.record_progress(report.position)

@@ -1,14 +1,17 @@
 """The stored parts of the inputs without an outcome, which their leases carry."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 
 from pyroaring import BitMap
 
-from headrace.coordinator.commands import DeleteParts, Outbox
+from headrace.coordinator.commands import CheckOwnership, DeleteParts, Outbox
 from headrace.protocol.messages.control import ReportParts
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry
 from headrace.protocol.messages.parts import PartId
+
+_OWNERSHIP_INTERVAL_S = 10.0
 
 
 class PartRegistry:
@@ -21,6 +24,7 @@ class PartRegistry:
         # By position: the most units that its parts of one digest have covered.
         self._unit_counts: dict[int, int] = {}
         self._positions = BitMap()
+        self._next_check_s = -math.inf
 
     def add_parts(self, parts: Iterable[PartId], outstanding: BitMap) -> None:
         """The parts of inputs that are not `outstanding` are deleted."""
@@ -49,6 +53,12 @@ class PartRegistry:
         if has_grown := unit_count > self._unit_counts.get(report.position, 0):
             self._unit_counts[report.position] = unit_count
         return has_grown
+
+    def check_ownership_if_due(self, time_s: float) -> None:
+        """A job that a deletion has fenced would store parts until its next commit, for hours."""
+        if time_s >= self._next_check_s:
+            self._next_check_s = time_s + _OWNERSHIP_INTERVAL_S
+            self._outbox.add_command(CheckOwnership(self._job_id))
 
     def find_parts(self, positions: BitMap) -> dict[int, tuple[PartId, ...]]:
         return {key: tuple(sorted(self._parts[key])) for key in positions & self._positions}

@@ -159,6 +159,10 @@ class RunDriver:
         delete = partial(self._get_storage().parts.delete_parts, parts)
         await self._run_operation(self._part_thread, delete)
 
+    async def check_ownership(self) -> None:
+        check = self._get_storage().committer.check_not_fenced
+        await self._run_operation(self._table_thread, check)
+
     async def finish_run(self) -> None:
         delete = self._get_storage().parts.delete_remaining_parts
         await self._run_operation(self._part_thread, delete)

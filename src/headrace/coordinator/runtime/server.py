@@ -254,6 +254,8 @@ class CoordinatorServer:
                 self._start_task(self._drivers[job_id].extend_manifest(command))
             case commands.DeleteParts(job_id, parts):
                 self._start_task(self._drivers[job_id].delete_parts(parts))
+            case commands.CheckOwnership(job_id):
+                self._start_task(self._drivers[job_id].check_ownership())
             case commands.FinishRewrite(job_id, task_id, outcome):
                 self._drivers[job_id].worker_pool.finish_task(task_id, outcome)
             case commands.CompareOutputs(job_id):

@@ -431,6 +431,9 @@ class TableCommitter:
             self.commit([], [], is_final=True)
         self._table.upkeep.wait_for_checkpoints()
 
+    def check_not_fenced(self) -> None:
+        self._table.check_not_fenced()
+
     def close(self) -> None:
         """Stop the background processes. This does not access the store."""
         self._table.close()

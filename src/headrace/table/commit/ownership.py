@@ -457,6 +457,15 @@ class OwnedTable:
                 "deleted, or the store lost an acknowledged write. Run the job again to resume."
             ) from error
 
+    def check_not_fenced(self) -> None:
+        """Raise what the next commit would raise if a newer job owns the table."""
+        log = DeltaLog(self.store)  # Only a commit may pass the entries of other programs.
+        log.set_state(self.log.state)
+        log.refresh()
+        if get_last_writer(log).epoch > self.epoch:
+            self.log.refresh()
+            self._check_ownership()
+
     @contextmanager
     def _detect_fencing(self) -> Iterator[None]:
         """Prefer `FencedError`, because a newer job deletes this job's uncommitted objects."""
