@@ -1,5 +1,7 @@
 """Open bugs of the media stages."""
 
+import io
+
 import av
 import numpy as np
 import pytest
@@ -42,6 +44,30 @@ def test_later_part_of_silent_raw_aac_may_start_within_its_first_frame():
     rows = list(AudioDecoder()({"data": data + data[4:]}))
 
     assert sum(len(row["samples"]) for row in rows) > 1.9 * 16_000
+
+
+@pytest.mark.xfail(
+    reason="the wrong sets decode without an error", strict=True, raises=AssertionError
+)
+def test_selection_equals_a_full_decode_if_a_joined_part_has_lost_its_parameter_sets():
+    def encode_part(b_frame_count):
+        parameters = f"log-level=none:pools=none:keyint=5:b-adapt=0:bframes={b_frame_count}"
+        attributes = {"options": {"x265-params": parameters}}
+        return encode_video(build_noise(20), codec="libx265", codec_attributes=attributes)
+
+    def append_part(packets):
+        with av.open(io.BytesIO(encode_part(3))) as container:
+            later_packets = [packet for packet in container.demux() if packet.size]
+        for packet in later_packets:
+            packet.pts, packet.dts = (t + 22 * packet.duration for t in (packet.pts, packet.dts))
+        return [*packets, *later_packets]
+
+    data = copy_packets(encode_part(0), "mp4", append_part)
+
+    rows = list(VideoDecoder(keyframes_only=True)({"data": data}))
+
+    all_rows = list(VideoDecoder()({"data": data}))
+    np.testing.assert_equal(rows, [all_rows[row["frame_index"]] for row in rows])
 
 
 def count_frames(data):
