@@ -3,6 +3,7 @@
 import contextlib
 import io
 import random
+from dataclasses import replace
 
 import av
 import numpy as np
@@ -165,6 +166,7 @@ def decode_selection(data, selection):
         selection.fps,
         frame_count=selection.frame_count,
         keyframes_only=selection.keyframes_only,
+        prefer_keyframes=selection.prefer_keyframes,
         start_column="start",
         end_column="end",
     )
@@ -188,8 +190,10 @@ def assert_selections_equal_a_full_decode(name, seed, draw_data=draw_video):
     generator = random.Random(f"{name}-{seed}")
     data = draw_data(name, generator)
     all_frames = decode_all_frames(data)
-    for _ in range(8):
-        selection = draw_selection(all_frames[-1].timestamp_s, generator)
+    selections = [draw_selection(all_frames[-1].timestamp_s, generator) for _ in range(8)]
+    sampled_selections = [item for item in selections if item.fps or item.frame_count]
+    selections += [replace(item, prefer_keyframes=True) for item in sampled_selections[:2]]
+    for selection in selections:
         expected_frames = selection.select_frames(all_frames)
 
         rows = decode_selection(data, selection)

@@ -10,6 +10,7 @@ from headrace.media.container.files import open_reader
 Row = dict[str, Any]
 Size = tuple[int, int]  # (height, width)
 Crop = Literal["center"]
+Quality = Literal["exact", "fast"]
 
 _VERSION_1_NAMES = {"_fps": "fps", "_size": "size", "_sample_rate": "sample_rate"}
 
@@ -48,6 +49,11 @@ def validate_geometry(size: Size | None, crop: Crop | None) -> Size | None:
         case (Integral() as height, Integral() as width) if min(int(height), int(width)) > 0:
             return int(height), int(width)
     raise ConfigurationError(f"size must be two positive integers (height, width), not {size!r}")
+
+
+def validate_quality(quality: object) -> None:
+    if quality not in ("exact", "fast"):
+        raise ConfigurationError(f"quality must be 'exact' or 'fast', not {quality!r}")
 
 
 def compute_center_margins(size: Size, shape: tuple[float, float]) -> tuple[float, float]:

@@ -192,6 +192,8 @@ class Pipeline:
         crop: Literal["center"] | None = None,
         tolerate_damage: bool = False,
         trust_index: bool = False,
+        quality: Literal["exact", "fast"] = "exact",
+        prefer_keyframes: bool = False,
         **options: Unpack[ExecutionOptions],
     ) -> Self:
         """Replace "data" with a row per frame: "frame" (RGB uint8), "frame_index", "timestamp_s".
@@ -206,6 +208,10 @@ class Pipeline:
             tolerate_damage: Keep what a player would show of a damaged file, and add "is_damaged".
             trust_index: Read nothing of an MP4 file but its index and the GOPs that are decoded. A
                 file that was joined from several encodes can then give wrong rows.
+            quality: "fast" omits H.264's deblocking and scales from fewer lines, which changes
+                pixels by about 1% of their range.
+            prefer_keyframes: Keep an interval's keyframe, if it has one, instead of its first
+                frame. It needs `fps` or `frame_count`.
         """
         decoder = VideoDecoder(
             fps,
@@ -217,6 +223,8 @@ class Pipeline:
             crop=crop,
             tolerate_damage=tolerate_damage,
             trust_index=trust_index,
+            quality=quality,
+            prefer_keyframes=prefer_keyframes,
         )
         stage = build_stage("flat_map", decoder, options, default_name="decode_video")
         return self._add_stage(stage)

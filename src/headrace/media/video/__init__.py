@@ -11,11 +11,13 @@ from headrace.errors import ConfigurationError, MediaError
 from headrace.media.rows import (
     Crop,
     Decoder,
+    Quality,
     Row,
     Size,
     extract_file,
     require_library,
     validate_geometry,
+    validate_quality,
 )
 from headrace.media.validation.damage import DamageLog
 from headrace.media.video.selection import FrameSelection
@@ -55,6 +57,8 @@ class VideoDecoder(Decoder):
         crop: "center" cuts the frame to the aspect ratio of `size` before scaling it.
         tolerate_damage: Keep what can be decoded of a damaged file, and add "is_damaged".
         trust_index: Seek in an MP4 file without inspecting the packets that are skipped.
+        quality: "fast" omits H.264's deblocking, and scales from every third line.
+        prefer_keyframes: Keep an interval's first keyframe, if it has one, not its first frame.
     """
 
     fps: float | None = None
@@ -71,6 +75,11 @@ class VideoDecoder(Decoder):
     # can then give wrong pixels or frame indexes without an error. Turn it on to take segments or
     # few frames from long remote files that each come from one encode. See journal/remote-mp4.md.
     trust_index: bool = False
+    # Each of these two takes about a quarter less CPU time for sampled H.264. They are off because
+    # they change the pixels and the selected frames. Turn them on where decoding is the limit, and
+    # the model tolerates that. See journal/fast-video.md.
+    quality: Quality = "exact"
+    prefer_keyframes: bool = False
 
     def __post_init__(self) -> None:
         require_library("av")
@@ -82,6 +91,11 @@ class VideoDecoder(Decoder):
             raise ConfigurationError(f"frame_count must be a positive integer, not {count!r}")
         if fps is not None and count is not None:
             raise ConfigurationError(f"pass either fps={fps!r} or frame_count={count!r}, not both")
+        if self.prefer_keyframes and fps is None and count is None:
+            raise ConfigurationError(
+                "prefer_keyframes=True needs the intervals of fps or frame_count"
+            )
+        validate_quality(self.quality)
         for name, column in (("start_column", self.start_column), ("end_column", self.end_column)):
             if not isinstance(column, str | None):
                 raise ConfigurationError(f"{name} must be the name of a column, not {column!r}")
@@ -118,9 +132,10 @@ class VideoDecoder(Decoder):
 
         file, columns = extract_file(row)
         selection, damage = self._build_selection(row), DamageLog(self.tolerate_damage)
-        return VideoSampler(
-            file, selection, self.size, self.crop, damage, self.trust_index
-        ), columns
+        sampler = VideoSampler(
+            file, selection, self.size, self.crop, self.quality, damage, self.trust_index
+        )
+        return sampler, columns
 
     def _build_selection(self, row: Row) -> FrameSelection:
         start_s = _get_bound(row, self.start_column, default_s=-math.inf)
@@ -130,7 +145,9 @@ class VideoDecoder(Decoder):
                 f"the segment ends before it starts: {self.start_column}={start_s}, "
                 f"{self.end_column}={end_s}"
             )
-        return FrameSelection(self.fps, self.frame_count, self.keyframes_only, start_s, end_s)
+        return FrameSelection(
+            self.fps, self.frame_count, self.keyframes_only, start_s, end_s, self.prefer_keyframes
+        )
 
 
 def _get_bound(row: Row, column: str | None, default_s: float) -> float:

@@ -1,19 +1,24 @@
 """Conversion of decoded video frames to upright RGB arrays with square pixels."""
 
+import copy
 import struct
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import av
 import numpy as np
-from av.video.reformatter import ColorRange
+from av.video.reformatter import ColorRange, VideoReformatter
 from numpy.typing import NDArray
 
 from headrace.errors import MediaError
-from headrace.media.rows import Crop, Size, compute_center_margins
+from headrace.media.rows import Crop, Quality, Size, compute_center_margins
 from headrace.media.validation.sequences import COLOR_TAGS
 from headrace.media.video.tone_mapping import HDR_TRANSFERS, map_to_srgb
 
 MAX_SAMPLE_ASPECT_RATIO = 8
+# An odd step keeps the picture centered, and takes lines from both fields of an interlaced one.
+_FAST_LINE_STEP = 3
 
 
 class FrameConverter:
@@ -22,9 +27,16 @@ class FrameConverter:
     Create it before the stream's first packet is decoded.
     """
 
-    def __init__(self, stream: av.VideoStream, size: Size | None, crop: Crop | None) -> None:
+    def __init__(
+        self, stream: av.VideoStream, size: Size | None, crop: Crop | None, quality: Quality
+    ) -> None:
         self._decoder = stream.cctx
         self._is_h264 = stream.cctx.name == "h264"
+        self._is_fast = quality == "fast"
+        # HEVC keeps its filters, because its checksums cover their output.
+        if self._is_fast and self._is_h264:
+            self._decoder.options = {**self._decoder.options, "skip_loop_filter": "nokey"}
+        self._reformatter = VideoReformatter()
         self._is_intra_only = stream.cctx.codec.intra_only
         self._stored_size: Size | None = None
         self._size = size
@@ -47,6 +59,11 @@ class FrameConverter:
         if is_resized or picture.key_frame:
             self._codec_ratio = self._decoder.sample_aspect_ratio
 
+    def defer_conversion(self, picture: av.VideoFrame) -> Callable[[], NDArray[np.uint8]]:
+        """Track `picture`, and return a function that converts it, also after later pictures."""
+        self.track_geometry(picture)
+        return partial(copy.copy(self).convert_picture, picture)
+
     def convert_picture(self, picture: av.VideoFrame) -> NDArray[np.uint8]:
         """Return `picture` as a contiguous array that shares no memory with the decoder."""
         (height, width), margins = self._compute_geometry(picture)
@@ -54,13 +71,16 @@ class FrameConverter:
             picture = _remove_implied_range(picture)
         picture = _remove_margins(picture, *margins)
         is_hdr = picture.color_trc in HDR_TRANSFERS
-        pixels: NDArray[Any] = picture.to_ndarray(
+        if self._is_fast and picture.height >= _FAST_LINE_STEP * height:
+            picture = _skip_lines(picture)
+        pixels: NDArray[Any] = self._reformatter.reformat(
+            picture,
             format="rgb48le" if is_hdr else "rgb24",
             height=height,
             width=width,
             src_color_range=picture.color_range,
             threads=1,
-        )
+        ).to_ndarray()
         if is_hdr:
             pixels = map_to_srgb(pixels, picture.color_trc, picture.color_primaries)
         if self._is_transposed:
@@ -113,12 +133,25 @@ def _remove_implied_range(picture: av.VideoFrame) -> av.VideoFrame:
     """
     if not (format_name := picture.format.name).startswith("yuvj"):
         return picture
-    copy = av.VideoFrame(picture.width, picture.height, format_name.replace("yuvj", "yuv"))
-    for source, target in zip(picture.planes, copy.planes, strict=True):
+    result = av.VideoFrame(picture.width, picture.height, format_name.replace("yuvj", "yuv"))
+    for source, target in zip(picture.planes, result.planes, strict=True):
         _view_samples(target)[:] = _view_samples(source)
+    return _copy_color_tags(picture, result)
+
+
+def _skip_lines(picture: av.VideoFrame) -> av.VideoFrame:
+    """Return a view of every third line, or `picture` if its planes do not divide evenly."""
+    step = _FAST_LINE_STEP
+    if picture.format.name != "yuv420p" or picture.width % 2 or picture.height % (2 * step):
+        return picture
+    planes = tuple(_view_samples(plane)[step // 2 :: step] for plane in picture.planes)
+    return _copy_color_tags(picture, av.VideoFrame.from_dlpack(planes, format="yuv420p"))
+
+
+def _copy_color_tags(source: av.VideoFrame, target: av.VideoFrame) -> av.VideoFrame:
     for name in COLOR_TAGS:
-        setattr(copy, name, getattr(picture, name))
-    return copy
+        setattr(target, name, getattr(source, name))
+    return target
 
 
 def _view_samples(plane: Any) -> NDArray[np.uint8]:

@@ -18,7 +18,7 @@ from headrace.media.container.packet_table import matches_first_packet, read_mp4
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream, open_stream
 from headrace.media.container.timestamps import MAX_REORDER_DEPTH, StreamClock
-from headrace.media.rows import Crop, Size
+from headrace.media.rows import Crop, Quality, Size
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.order_counts import ORDER_COUNT_CODECS
 from headrace.media.video.frame_index import FrameIndex
@@ -64,6 +64,7 @@ class VideoSampler:
     selection: FrameSelection
     size: Size | None
     crop: Crop | None
+    quality: Quality
     damage: DamageLog
     trust_index: bool
 
@@ -164,11 +165,12 @@ class VideoSampler:
         return read_packets(self.file, decoder, plan, self.trust_index, lookahead_count)
 
     def _convert_pictures(self, source: OpenStream, decoder: PlanDecoder) -> Iterator[Frame]:
-        converter = FrameConverter(source.stream, self.size, self.crop)
+        converter = FrameConverter(source.stream, self.size, self.crop, self.quality)
+        selects_keyframes = self.selection.keyframes_only or self.selection.prefer_keyframes
         for run, picture in decoder.decode_pictures():
             converter.track_geometry(picture)
             if frame := run.frames.get(picture.pts):
-                if self.selection.keyframes_only and not picture.key_frame:
+                if selects_keyframes and frame.is_keyframe and not picture.key_frame:
                     raise PlanMismatchError("only the container marks the frame as a keyframe")
                 yield frame._replace(picture=converter.convert_picture(picture))
 
@@ -176,29 +178,27 @@ class VideoSampler:
         """Yield the frames from `start_index` on that are selected, and in `indices` if given."""
         last_index = math.inf if indices is None else max(indices, default=-1)
         with open_stream(self.file, "video", self.damage) as source:
-            converter = FrameConverter(source.stream, self.size, self.crop)
-            frames = self._decode_all_frames(source, converter.track_geometry)
+            converter = FrameConverter(source.stream, self.size, self.crop, self.quality)
+            frames = self._decode_all_frames(source, converter.defer_conversion)
             for frame in self.selection.filter_frames(frames, float(source.stream.time_base)):
                 index = frame.frame_index
                 if index > last_index:
                     break
                 if index >= start_index and (indices is None or index in indices):
-                    yield frame._replace(picture=converter.convert_picture(frame.picture))
+                    yield frame._replace(picture=frame.picture())
 
     def _find_counted_indices(self) -> set[int] | None:
         """Decode the video to count its frames, and return those that `frame_count` selects."""
         if self.selection.frame_count is None:
             return None
         with open_stream(self.file, "video", self.damage) as source:
-            frames = self._decode_all_frames(source, on_picture=lambda _: None)
-            labels = (frame._replace(picture=None) for frame in frames)
-            selected_frames = self.selection.select_frames(labels, float(source.stream.time_base))
+            frames = self._decode_all_frames(source, wrap_picture=lambda _: None)
+            selected_frames = self.selection.select_frames(frames, float(source.stream.time_base))
             return {frame.frame_index for frame in selected_frames}
 
     def _decode_all_frames(
-        self, source: OpenStream, on_picture: Callable[[av.VideoFrame], None]
+        self, source: OpenStream, wrap_picture: Callable[[av.VideoFrame], object]
     ) -> Iterator[Frame]:
         decoder = StreamDecoder(source, self.damage)
         for index, (picture, time_s) in enumerate(decoder.decode_frames()):
-            on_picture(picture)
-            yield Frame(index, time_s, decoder.is_keyframe(picture), picture)
+            yield Frame(index, time_s, decoder.is_keyframe(picture), wrap_picture(picture))

@@ -14,7 +14,7 @@ _EPSILON_S = 1e-8
 
 
 class Frame(NamedTuple):
-    """A frame of a video. `picture` is the decoded `av.VideoFrame`, or None before decoding."""
+    """A frame of a video. `picture` has its pixels in some form, or is None before decoding."""
 
     frame_index: int
     timestamp_s: float
@@ -31,23 +31,28 @@ class FrameSelection:
     keyframes_only: bool = False
     start_s: float = -math.inf
     end_s: float = math.inf
+    prefer_keyframes: bool = False
 
     def filter_frames(self, frames: Iterable[Frame], tick_s: float = 0) -> Iterator[Frame]:
         """Apply all options but `frame_count`. No frame after the segment is read but the first.
 
         `tick_s` is the unit of the stream's timestamps.
         """
-        previous_interval_index = -1
-        for frame in itertools.takewhile(lambda frame: frame.timestamp_s < self.end_s, frames):
-            if self.keyframes_only and not frame.is_keyframe:
-                continue
-            if self.fps is not None:
-                interval_index = int(_undo_rounding(frame.timestamp_s, tick_s) * self.fps)
-                if interval_index == previous_interval_index:
-                    continue
-                previous_interval_index = interval_index
-            if frame.timestamp_s >= self.start_s:
-                yield frame
+        frames = itertools.takewhile(lambda frame: frame.timestamp_s < self.end_s, frames)
+        if self.keyframes_only:
+            frames = (frame for frame in frames if frame.is_keyframe)
+        if (fps := self.fps) is not None:
+            intervals = itertools.groupby(
+                frames, lambda frame: int(_undo_rounding(frame.timestamp_s, tick_s) * fps)
+            )
+            frames = (self._select_frame(interval) for _, interval in intervals)
+        return (frame for frame in frames if frame.timestamp_s >= self.start_s)
+
+    def _select_frame(self, interval: Iterator[Frame]) -> Frame:
+        first_frame = next(interval)
+        if first_frame.is_keyframe or not self.prefer_keyframes:
+            return first_frame
+        return next((frame for frame in interval if frame.is_keyframe), first_frame)
 
     def select_frames(self, frames: Iterable[Frame], tick_s: float = 0) -> list[Frame]:
         """Apply all options. `frames` include one before the segment, if the video has any.
@@ -62,11 +67,15 @@ class FrameSelection:
         first_s, last_s = self._measure_span(video_frames)
         times_s = [_undo_rounding(frame.timestamp_s, tick_s) for frame in candidates]
         selected_frames, index = [], -1
-        for interval_index in range(self.frame_count):
-            start_s = first_s + (last_s - first_s) * interval_index / self.frame_count
-            last_index = len(times_s) - self.frame_count + interval_index
+        count = self.frame_count
+        starts_s = [first_s + (last_s - first_s) * index / count for index in range(count)]
+        for interval_index, (start_s, end_s) in enumerate(
+            itertools.pairwise([*starts_s, math.inf])
+        ):
+            last_index = len(times_s) - count + interval_index
             index = bisect.bisect_left(times_s, start_s, index + 1, last_index)
-            selected_frames.append(candidates[index])
+            stop = bisect.bisect_left(times_s, end_s, index + 1, last_index + 1)
+            selected_frames.append(self._select_frame(iter(candidates[index:stop])))
         return selected_frames
 
     def _measure_span(self, frames: Iterable[Frame]) -> tuple[float, float]:
