@@ -32,6 +32,21 @@ def test_function_gets_the_rows_of_split(run_pipeline):
     assert list_column(rows) == list_expected(lambda items: [i // 10 * 10 + 1 for i in items])
 
 
+def test_input_is_split_after_stages_of_every_kind(run_pipeline):
+    async def pass_row(row):
+        return row
+
+    def list_bounds(row):
+        yield {"bounds": [row["start"], row["stop"]]}
+
+    items = [{"start": 0, "stop": 20, "padding": "x" * 50_000}] * 200
+    items = [{"input_id": str(index), **item} for index, item in enumerate(items)]
+    source = hr.from_items(items).map(pass_row).map_batches(lambda batch: batch).filter(bool)
+    rows, _ = run_pipeline(source.flat_map(list_bounds, split=split_range))
+
+    assert list(list_column(rows, "bounds").values()) == [[[0, 10], [10, 20]]] * 200
+
+
 def test_later_stages_may_filter_and_expand(run_pipeline):
     rows, _ = run_pipeline(
         hr.from_items(ITEMS)

@@ -8,8 +8,14 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from headrace.batch.splits import RowSplit
-from headrace.executor.runners.splitting import compute_weights, plan_ranges, select_stored_ranges
+from headrace.executor.runners.splitting import (
+    RowDigest,
+    compute_weights,
+    plan_ranges,
+    select_stored_ranges,
+)
 from headrace.protocol.messages.parts import PartId
+from headrace.storage.store import open_input
 
 RANGES = st.lists(st.tuples(st.sampled_from("ab"), st.integers(0, 49), st.integers(1, 20)))
 
@@ -42,6 +48,27 @@ def test_part_has_about_20_s_of_work(cost_s, row_count, part_rows, expected_unit
     ranges = plan_ranges(compute_weights(split, part_rows), [])
 
     assert {item.stop - item.start for item in ranges} == {expected_units}
+
+
+def compute_digest(*rows):
+    digest = RowDigest("split")
+    for row in rows:
+        digest.add_row(row)
+    return digest.format_digest()
+
+
+def test_digest_covers_the_values_of_rows_and_the_versions_of_files(tmp_path):
+    def digest_file(uri):
+        with open_input(str(path)) as file:
+            return compute_digest({"uri": uri or file.raw.version.uri, "data": file})
+
+    (path := tmp_path / "input").write_text("old")
+    first_digest = digest_file(None)
+    assert digest_file(str(path).encode().decode()) == first_digest
+    path.write_text("newer")
+    assert digest_file(None) != first_digest
+    rows = [[{"a": 1, "b": 2}], [{"a": 1}, {"b": 2}], [{"a": np.zeros(2)}], [{"a": np.ones(2)}]]
+    assert len({compute_digest(*items) for items in rows}) == len(rows)
 
 
 def test_number_of_parts_is_bounded():

@@ -39,6 +39,16 @@ def test_reader_seeks_with_and_without_range_support(start_http_server, handler)
         assert pickle.loads(pickle.dumps(reader)).read() == DATA[-5:]
 
 
+def test_pickle_of_a_reader_does_not_depend_on_earlier_reads(start_http_server):
+    with open_object(start_http_server(lambda request: request.send_body(DATA))) as reader:
+        expected = pickle.dumps(reader)
+        reader.seek(2 * MIB)
+        reader.read(10)
+        reader.seek(0)
+
+        assert pickle.dumps(reader) == expected
+
+
 def test_reader_resumes_after_a_truncated_response(start_http_server):
     def send_truncated_body(request):
         request.send_body(DATA[:MIB], headers={"Content-Length": len(DATA)})

@@ -90,7 +90,7 @@ def compute_weights(split: RowSplit, part_rows: int) -> NDArray[Any]:
     return weights
 
 
-class _RowDigest:
+class RowDigest:
     """The digest of a sequence of rows. A file counts with its object's version."""
 
     def __init__(self, kind: str) -> None:
@@ -98,18 +98,21 @@ class _RowDigest:
         self.size_bytes = 0
 
     def add_row(self, row: Row) -> None:
-        encoded = encode_record(row)
-        self._hash.update(encoded.head)
-        for buffer in encoded.buffers.values():
-            self._hash.update(np.ascontiguousarray(buffer).reshape(-1).view(np.uint8).data)
-        self.size_bytes += encoded.size_bytes + _ROW_OVERHEAD_BYTES
+        self._hash.update(len(row).to_bytes(8))
+        self.size_bytes += _ROW_OVERHEAD_BYTES
+        # A pickle of several columns would show which of their objects are identical.
+        for encoded in (encode_record({name: value}) for name, value in row.items()):
+            self._hash.update(encoded.head)
+            for buffer in encoded.buffers.values():
+                self._hash.update(np.ascontiguousarray(buffer).reshape(-1).view(np.uint8).data)
+            self.size_bytes += encoded.size_bytes
 
     def format_digest(self) -> str:
         return self._hash.hexdigest()[:32]
 
 
-def _try_digest_row(kind: str, row: Row) -> _RowDigest | None:
-    digest = _RowDigest(kind)
+def _try_digest_row(kind: str, row: Row) -> RowDigest | None:
+    digest = RowDigest(kind)
     try:
         digest.add_row(row)
     except MemoryError:
@@ -196,8 +199,9 @@ class InputSplitter:
         # A subclass that only inherits the method may compute its rows from all earlier ones.
         if "plan_split" in vars(type(decoder)) and not self._is_unsplit(row):
             is_needed = self._is_whole_input or self._task.min_part_count > 1
-            if is_needed and (split := decoder.plan_split(row)):
-                return self._run_rows(self._divide_units(row, split))
+            split = decoder.plan_split(row) if is_needed else None
+            if split and (rows := self._divide_units(row, split)) is not None:
+                return self._run_rows(rows)
         if self._stage.is_deterministic and self._stores_parts:
             return self._resume_pass(row)
         return self._run_rows([row])
@@ -217,7 +221,7 @@ class InputSplitter:
 
     def _call_split_function(self, row: Row) -> Rows:
         """The stage never gets `row` afterwards, since `split` may have changed its values."""
-        rows, digest = [], _RowDigest(f"split {_read_file_stamp(row)}")
+        rows, digest = [], RowDigest(f"split {_read_file_stamp(row)}")
         split_rows = self._iterate_split_rows(row)
         first_rows = list(islice(split_rows, 2))
         if len(first_rows) < 2:
@@ -250,10 +254,10 @@ class InputSplitter:
                 format_size(limit_bytes),
             )
 
-    def _divide_units(self, row: Row, split: RowSplit) -> list[Row]:
-        """Return at most one row to run here."""
+    def _divide_units(self, row: Row, split: RowSplit) -> list[Row] | None:
+        """Return at most one part to run here, or None to run `row` in one pass."""
         if not (unit_count := len(split.costs_s)):
-            return [row]
+            return None
 
         def build_rows(start: int, stop: int) -> list[Row]:
             return [split.build_part(start, stop)]
@@ -271,7 +275,7 @@ class InputSplitter:
             if ranges != [UnitRange(0, unit_count)]:
                 self._queue_parts(ranges, build_rows, text)
                 return []
-        return build_rows(0, unit_count) if self._is_whole_input else [row]
+        return build_rows(0, unit_count) if self._is_whole_input and not is_long else None
 
     def _select_stored_ranges(self, digest: str) -> list[UnitRange]:
         return select_stored_ranges(self._options.stored_parts * self._stores_parts, digest)

@@ -127,7 +127,10 @@ class _HttpVersion:
         self.size_bytes = self._stop_offset = self._info.size_bytes
 
     def __getstate__(self) -> dict[str, object]:
-        return {**self.__dict__, "_response": None}
+        """It depends on no earlier read, because its digest names the stored parts of an input."""
+        state = {**self.__dict__, "_response": None, "_offset": 0, "_stop_offset": self.size_bytes}
+        state.pop("_ignores_ranges", None)
+        return state
 
     def read_range(self, offset: int, size_bytes: int) -> bytes:
         # A server may answer a range request with only the first part of the range.
