@@ -94,7 +94,8 @@ def test_outcomes_are_committed_only_after_the_last_range_of_their_object():
     cluster.fail_held_inputs("a", kind="invalid")
     cluster.advance_time(2)
 
-    assert (cluster.table.commit_count, cluster.get_status().state) == (0, "running")
+    status = cluster.get_status()
+    assert (cluster.table.commit_count, status.held_count, status.unscanned_count) == (0, 10, 1)
     assert [item.is_held for item in cluster.take_messages("a", control.ResolveBundle)] == [True]
 
     cluster.scan_next_range("a")

@@ -142,6 +142,16 @@ def test_damaged_shard_fails_the_job_and_has_no_outcome(run_job, tmp_path, table
     assert read_checksums(table_path) == checksums
 
 
+def test_shards_without_samples_end_a_first_and_a_later_job(run_job, tmp_path, table_path):
+    write_shard(tmp_path, "a.tar", {})
+    assert run_job().input_count == 0
+    checksums = write_shard(tmp_path, "b.tar", draw_members(5, KIB))
+    run_job()
+    write_shard(tmp_path, "c.tar", {})
+
+    assert (run_job("c.tar").input_count, read_checksums(table_path)) == (0, checksums)
+
+
 def test_limit_and_take_use_the_first_samples(run_job, tmp_path, table_path):
     checksums = {}
     for name in ("a.tar", "b.tar"):

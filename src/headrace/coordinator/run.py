@@ -62,7 +62,6 @@ _LOSS_SAVE_DELAY_S = 1.0
 
 _NO_WORKERS = "waiting for a worker to connect"
 _REWRITING = "the workers are rewriting files of the table"
-_SCANNING = "waiting for the workers to find more inputs"
 _AUDITING = "checking the manifest for repeated ids before the first commit"
 _BORROWING = "waiting for the votes of more workers, because a file, a library or a row differs"
 _REPLAYING = "comparing a sample of the table with this pipeline before the first commit"
@@ -492,8 +491,6 @@ class Run:
                 status = replace(status, message=wait[0], is_waiting=status.is_waiting or wait[1])
             elif message := self._escalation.describe_wait():
                 status = replace(status, message=message, is_waiting=True)
-            elif self.leases.is_open and not self.leases.outstanding:
-                status = replace(status, message=_SCANNING)
         status = replace(
             status,
             held_count=0 if status.has_ended else self._commits.held_count,
@@ -503,7 +500,7 @@ class Run:
         status = replace(
             status, message=status.message or self.replay.notice or self._checks.notice
         )
-        return self._progress.fill_status(status, time_s)
+        return self._growth.fill_status(self._progress.fill_status(status, time_s))
 
     def get_worker_status(self, spec: WorkerSpec) -> WorkerStatus:
         heartbeat = self._progress.statistics.heartbeats.get(spec.worker_id)

@@ -11,7 +11,7 @@ from typing import BinaryIO
 from headrace.errors import HeadraceError
 from headrace.protocol.messages.executor import Configure
 from headrace.protocol.messages.scan import compute_scan_window
-from headrace.sources.versions import check_version
+from headrace.sources.versions import check_version, is_http
 from headrace.storage.range_cache import CachedRange, RangeCache, build_object_key
 from headrace.storage.reader import read_without_readahead
 from headrace.storage.store import open_object
@@ -108,7 +108,8 @@ class CachedShardReader:
     """Serves the samples of one executor from the cache.
 
     A scan leaves a sample's bytes on the worker that leases it. For other samples, as after a
-    restart, the worker's executors together read ahead in aligned blocks.
+    restart, the worker's executors together read ahead in aligned blocks. An HTTP response streams
+    instead, and its server may ignore ranges.
     """
 
     def __init__(self, cache: RangeCache) -> None:
@@ -130,8 +131,8 @@ class CachedShardReader:
             chunks, member_stop = [], offset + size_bytes
             while offset < member_stop:
                 entry = self._find_range(key, offset, load_block)
-                is_small_miss = entry is None and stop - start < REQUEST_BYTES
-                if is_small_miss and (
+                may_read_ahead = entry is None and stop - start < REQUEST_BYTES and not is_http(uri)
+                if may_read_ahead and (
                     offset > start or self._record_miss(key, start, stop - start)
                 ):
                     load_block(offset, _BLOCK_TIMEOUT_S)

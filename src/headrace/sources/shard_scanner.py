@@ -11,6 +11,7 @@ from headrace.protocol.messages.scan import (
     ScanResult,
     ScanTask,
     compute_range_size,
+    count_scan_slots,
 )
 from headrace.sources.cached_shards import DownloadingReader
 from headrace.sources.listing import access_file
@@ -28,7 +29,6 @@ _OVERLAP_DIVISOR = 64
 # A range grows to this many times its size for its last sample, or for a digest. `load_sample`
 # requests what lies beyond.
 _MAX_RANGE_FACTOR = 4
-_MAX_IDLE_SHARD_COUNT = 8
 
 
 def scan_whole_shard(task: ScanTask) -> ScanResult:
@@ -43,6 +43,7 @@ class ShardScanner:
     def __init__(self, cache: RangeCache, budget_bytes: int) -> None:
         self._cache = cache
         self._range_bytes = compute_range_size(budget_bytes)
+        self._slot_count = count_scan_slots(budget_bytes)
         request_count = max(1, min(budget_bytes // _BUDGET_PER_REQUEST_BYTES, _MAX_REQUEST_COUNT))
         self._request_pool = SmallStackPool(request_count, "scan-request")
         self._lock = threading.Lock()
@@ -110,5 +111,5 @@ class ShardScanner:
                 shard.close()
                 return
             self._idle_shards[shard.uri, shard.version] = shard
-            if len(self._idle_shards) > _MAX_IDLE_SHARD_COUNT:
+            if len(self._idle_shards) > self._slot_count:
                 self._idle_shards.pop(next(iter(self._idle_shards))).close()

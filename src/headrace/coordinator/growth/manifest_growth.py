@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import ExtendManifest, Outbox
@@ -13,6 +14,7 @@ from headrace.coordinator.growth.scan_leases import MAX_OPEN_S, ScanLeases, Scan
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.messages.control import ReportScan
+from headrace.protocol.messages.status import JobStatus
 
 
 class ManifestGrowth:
@@ -99,6 +101,11 @@ class ManifestGrowth:
             self._commits.withhold_positions(self._unconfirmed.copy())
             if not (is_stopping or self._leases.is_complete):
                 self._commits.withhold_positions(self._unconfirmed | self._replaced)
+
+    def fill_status(self, status: JobStatus) -> JobStatus:
+        if not self._leases.is_open:
+            return status
+        return replace(status, unscanned_count=self.scans.pending_count, eta_s=None)
 
     def _awaits_sample(self) -> bool:
         return self._defers_sample and not self._has_sample()
