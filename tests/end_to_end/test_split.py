@@ -41,7 +41,8 @@ def test_input_is_split_after_stages_of_every_kind(run_pipeline):
 
     items = [{"start": 0, "stop": 20, "padding": "x" * 50_000}] * 200
     items = [{"input_id": str(index), **item} for index, item in enumerate(items)]
-    source = hr.from_items(items).map(pass_row).map_batches(lambda batch: batch).filter(bool)
+    source = hr.from_items(items).map(pass_row).map_batches(lambda batch: batch)
+    source = source.filter(lambda row: True)
     rows, _ = run_pipeline(source.flat_map(list_bounds, split=split_range))
 
     assert list(list_column(rows, "bounds").values()) == [[[0, 10], [10, 20]]] * 200
