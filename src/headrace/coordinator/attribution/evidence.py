@@ -28,7 +28,6 @@ _DECISIVE_TIMEOUT_S = 5.0
 # Such attempts may take this long in all, plus this share of the time of each worker. Beyond that,
 # the inputs that have waited in vain stand for the others.
 _DECISIVE_ALLOWANCE_S, _DECISIVE_SHARE = 40.0, 0.05
-# Outages that start within this time of each other are the windows of a quota.
 _MAX_RETRY_TIMEOUT_S = 150.0
 
 
@@ -58,9 +57,9 @@ class StageEvidence:
         self._proven, self._closing, self._awaited = BitMap(), BitMap(), BitMap()
         self._closing_deadline_s = 0.0
         self._granted_s = 0.0
-        # The last success before the latest outage, and how long an interrupted input may wait.
-        self.outage_start_s, self.quota_timeout_s = -math.inf, 0.0
-        self._period_s = 0.0
+        # The last success before the latest outage, and the end of that outage so far.
+        self.outage_start_s = self._outage_end_s = -math.inf
+        self._period_s = self._quota_timeout_s = 0.0
 
     @property
     def is_throttled(self) -> bool:
@@ -85,16 +84,22 @@ class StageEvidence:
     def record_outage(self, success_time_s: float, time_s: float) -> None:
         """Note that the stage is down, and has last worked at `success_time_s`.
 
-        An input may be too long for one window of a quota. Only the second outage shows a quota,
-        but before the first commit a wait delays no other input.
+        Only a second outage shows a quota, but before the first commit a wait delays no input.
         """
-        if success_time_s > self.outage_start_s:
-            period_s, self.outage_start_s = success_time_s - self.outage_start_s, success_time_s
-            self._period_s = max(self._period_s, period_s) if period_s < _MAX_RETRY_TIMEOUT_S else 0
-        elif success_time_s == -math.inf:
+        if success_time_s == -math.inf:
             return
+        if time_s > self._outage_end_s + OUTAGE_TIMEOUT_S:
+            self._period_s = 0.0
+        elif (period_s := success_time_s - self.outage_start_s) < _MAX_RETRY_TIMEOUT_S:
+            self._period_s = max(self._period_s, period_s)
+        self.outage_start_s, self._outage_end_s = success_time_s, time_s
         outage_s = 0.0 if self._context.canaries.outputs else time_s - success_time_s
-        self.quota_timeout_s = min(2 * max(self._period_s, outage_s), _MAX_RETRY_TIMEOUT_S)
+        self._quota_timeout_s = min(2 * max(self._period_s, outage_s), _MAX_RETRY_TIMEOUT_S)
+
+    def get_quota_timeout(self, time_s: float) -> float:
+        """Return how long a call must wait if its input is too long for one window of a quota."""
+        is_recent = time_s <= self._outage_end_s + OUTAGE_TIMEOUT_S
+        return self._quota_timeout_s if is_recent and self.spec.is_retried else 0.0
 
     def record_outputs(self, positions: BitMap) -> None:
         for position in positions & self.held:
@@ -129,13 +134,12 @@ class StageEvidence:
     def grant_timeout(self, record: FailureRecord, time_s: float) -> float:
         """Return the `AttemptOptions.retry_timeout_s` of the next attempt, which is usually 0.
 
-        A wait in place occupies an executor, so an input that fails while canaries pass gets one
-        only in the attempt that decides.
+        A wait in place occupies an executor, so without a quota only the deciding attempt has one.
         """
         context, failure = self._context, record.report.failure
         if not (failure.may_be_outage and failure.kind == "error"):
             return 0.0
-        timeout_s = 0.0 if record.counted else self.quota_timeout_s
+        timeout_s = self.get_quota_timeout(time_s) if self._period_s or not record.counted else 0.0
         worker_s = context.scheduler.holder_count * (time_s - context.start_s)
         is_affordable = self._granted_s < _DECISIVE_ALLOWANCE_S + _DECISIVE_SHARE * worker_s
         first_s = min((i.start_s for i in record.list_counted(self.spec.name)), default=math.inf)

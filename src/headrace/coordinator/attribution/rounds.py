@@ -181,7 +181,7 @@ class StageRounds:
         if self._probe.intersect(positions):
             self.breaker.record_success("", time_s)
             self.breaker.next_check_s = time_s
-            if self.inputs.quota_timeout_s:  # A canary would use up several windows of the quota.
+            if self.inputs.get_quota_timeout(time_s):  # A canary would use up several windows.
                 self._set_state("closed", time_s)
                 self._immediate |= self.inputs.waiting
 
@@ -310,6 +310,7 @@ class StageRounds:
         context, leases = self._context, self._context.leases
         # A worker may be stalled, so a check that takes long is joined by another.
         running_until_s = max(self._check_times_s.values(), default=-math.inf) + MAX_BACKOFF_S
+        running_until_s += self.inputs.get_quota_timeout(time_s)
         if time_s < max(self.breaker.next_check_s, running_until_s):
             return False
         if self.breaker.state == "open" or len(self._unchecked) >= URGENT_FAILURE_COUNT:
@@ -364,12 +365,14 @@ class StageRounds:
             (holder_id, *_), options = hosts.plan_route({}, worker_id)
         if self._ends_canaries:
             options = replace(options or AttemptOptions(), last_stage_index=self._index)
+        if timeout_s := self.inputs.get_quota_timeout(time_s):
+            options = replace(options or AttemptOptions(), retry_timeout_s=timeout_s)
         self._unchecked_ids.discard(worker_id)
         finish_check = partial(self._finish_check, worker_id, holder_id, self._check_count)
         self._check_count += 1
         self._check_times_s[worker_id] = time_s
         # One canary shows that an outage has ended, and more would use up a quota.
-        count = 1 if self.breaker.state == "open" else _CANARY_COUNT
+        count = 1 if self.breaker.state == "open" or timeout_s else _CANARY_COUNT
         if self._needs_canaries and (positions := self._search.select_canaries(count)):
             handle_results = partial(self._reroute_canaries, worker_id, finish_check)
             canaries.lease_canaries(holder_id, positions, handle_results, options=options)
