@@ -101,6 +101,16 @@ class StageEvidence:
         is_recent = time_s <= self._outage_end_s + OUTAGE_TIMEOUT_S
         return self._quota_timeout_s if is_recent and self.spec.is_retried else 0.0
 
+    def is_due_to_quota(self, record: FailureRecord, time_s: float) -> bool:
+        """Return whether the latest attempt has failed without waiting for the next window."""
+        failure, timeout_s = record.report.failure, self.get_quota_timeout(time_s)
+        has_waited = failure.is_executor_healthy and 2 * record.quota_timeout_s > timeout_s
+        is_refusal = failure.kind == "error" and failure.may_be_outage
+        is_granted = bool(
+            timeout_s and self._context.canaries.outputs and (self._period_s or not record.counted)
+        )
+        return is_granted and is_refusal and not has_waited
+
     def record_outputs(self, positions: BitMap) -> None:
         for position in positions & self.held:
             if counted := self._context.records[position].list_counted(self.spec.name):
@@ -140,6 +150,7 @@ class StageEvidence:
         if not (failure.may_be_outage and failure.kind == "error"):
             return 0.0
         timeout_s = self.get_quota_timeout(time_s) if self._period_s or not record.counted else 0.0
+        record.quota_timeout_s = timeout_s
         worker_s = context.scheduler.holder_count * (time_s - context.start_s)
         is_affordable = self._granted_s < _DECISIVE_ALLOWANCE_S + _DECISIVE_SHARE * worker_s
         first_s = min((i.start_s for i in record.list_counted(self.spec.name)), default=math.inf)

@@ -8,7 +8,7 @@ from pyroaring import BitMap
 from headrace.coordinator.attribution.escalation import Escalation
 from headrace.coordinator.attribution.records import Death, FailureRecord, PolicyContext
 from headrace.coordinator.attribution.rounds import StageRounds
-from headrace.protocol.messages.control import AttemptOptions, CanaryResult, Heartbeat
+from headrace.protocol.messages.control import AttemptOptions, AttemptRole, CanaryResult, Heartbeat
 from headrace.protocol.messages.failure import FailedInput, Failure
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.status import OpenCircuit
@@ -212,7 +212,10 @@ class FailurePolicy:
         worker_ids = [k for k in context.scheduler.list_retry_candidates() if k not in holder_ids]
         if worker_ids:
             worker_id = min(worker_ids, key=host_id.__eq__)
-            context.scheduler.retry_inputs(worker_id, positions, "probe", options)
+            # A probe would have the executor of an async stage to itself.
+            is_async = stage_index is not None and context.stages[stage_index].is_async
+            role: AttemptRole = "urgent" if is_async else "probe"
+            context.scheduler.retry_inputs(worker_id, positions, role, options)
         elif context.scheduler.accepts_inputs(holder_ids[0]):
             # A worker cannot hold two leases of one input.
             handle_results = partial(self._record_confirmation, holder_ids[0])

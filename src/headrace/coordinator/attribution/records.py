@@ -78,6 +78,8 @@ class FailureRecord(Struct, gc=False):
     unhealthy_count: int = 0
     # Whether its latest attempt must not decide, because its calls could not wait in place.
     lacks_timeout: bool = False
+    # For how long that attempt could wait for the next window of a quota.
+    quota_timeout_s: float = 0.0
     # The `AttemptOptions.row_barriers` of its retries.
     row_barriers: tuple[int, ...] = ()
     # By stage index: the largest budget that was too small.

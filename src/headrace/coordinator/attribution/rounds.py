@@ -154,6 +154,11 @@ class StageRounds:
         ):
             self._count_without_check(record, time_s)
             return
+        if self.inputs.is_due_to_quota(record, time_s):  # A canary would use up several windows.
+            positions = context.leases.select_unleased(BitMap([position]))
+            self.inputs.waiting |= positions
+            self._immediate |= positions
+            return
         if position in self._probe and failure.is_executor_healthy:
             self._probe.clear()
             self._failed_probes.append(position)
