@@ -331,7 +331,13 @@ class StageRounds:
         """Run canaries where the latest input has failed or, after they have failed, elsewhere."""
         canaries, is_open = self._context.canaries, self.breaker.state == "open"
         worker_id: str | None = self._last_host_id
-        if is_open or not (worker_id and self._may_check_host(worker_id)):
+        failure = self.last_failure
+        has_worked = failure.success_age_s is not None and failure.success_age_s < _RECENT_SUCCESS_S
+        if failure.kind == "crash" and self.spec.resources and has_worked and self._unchecked:
+            # That worker is loading its model again.
+            latest = BitMap([self._unchecked[-1][1]]) & self.inputs.held
+            worker_id = self._select_worker(latest, "")
+        elif is_open or not (worker_id and self._may_check_host(worker_id)):
             worker_id = self._select_worker(BitMap(), "" if is_open else self._last_holder_id)
         if is_open and worker_id is not None:
             worker_id = self._select_host(worker_id)
