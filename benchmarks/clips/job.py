@@ -124,6 +124,10 @@ def _run_job(
     trace = metrics.read_slowest_trace(workload, run_directory)
     cpu_s = metrics.read_cpu_time(dataset, run_directory) if workload.measures_cpu else 0.0
     figures = metrics.summarize_run(dataset, trace, start_time, wall_s, cpu_s)
+    if not all(clip.is_valid for clip in dataset.clips.values()):
+        output_s = min(max(cluster.output_times_s.values()), wall_s)
+        figures["output_efficiency"] = figures["efficiency"] * wall_s / output_s
+        figures["tail_s"] = wall_s - output_s
     timeline = cluster.sampler.build_timeline(start_time, wall_s)
     timeline["model"] = trace.build_timeline(start_time, wall_s)
     return Result(

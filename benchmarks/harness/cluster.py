@@ -38,6 +38,8 @@ class Cluster:
         link: Link | None = None,
         use_tls: bool = False,
     ) -> None:
+        # By `committed_count`: when a status of the latest job first had it, at most 0.5 s late.
+        self.output_times_s: dict[int, float] = {}
         os.environ["HEADRACE_TOKEN"] = secrets.token_hex(32)
         os.environ["HEADRACE_FORCE_TLS"] = str(int(use_tls))
         self.address = find_free_address()
@@ -65,9 +67,14 @@ class Cluster:
 
     def time_job(self, pipeline: headrace.Pipeline, timeout_s: float) -> float:
         """Return the seconds from the submission of `pipeline` to its final commit."""
+        self.output_times_s = {}
+
+        def record_status(status: headrace.JobStatus) -> None:
+            self.output_times_s.setdefault(status.committed_count, time.monotonic() - start_time)
+
         with self.cpu_account:
             start_time = time.monotonic()
-            self.client.submit(pipeline).wait(timeout_s)
+            record_status(self.client.submit(pipeline).wait(timeout_s, on_status=record_status))
             return time.monotonic() - start_time
 
     def inject_faults(

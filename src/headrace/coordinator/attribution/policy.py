@@ -178,10 +178,11 @@ class FailurePolicy:
             report.failure = failure = replace(failure, stage=stage.spec.name)
         if record.attempt_count:
             report.failure = failure = replace(failure, row_key=record.find_row_key(failure))
-            stage.compare_rows(record.report.failure, failure)
+            stage.compare_rows(record, failure)
         record.report = report
         record.attempt_count += 1
         record.failed_ids += (failure.worker_id,)
+        record.row_keys += (failure.row_key,)
         record.unhealthy_count = 0 if failure.is_executor_healthy else record.unhealthy_count + 1
         if failure.kind == "killed":
             record.kill_count += 1

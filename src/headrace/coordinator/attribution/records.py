@@ -70,6 +70,8 @@ class FailureRecord(Struct, gc=False):
     attempt_count: int = 0
     # The worker that ran the stage in each failed attempt.
     failed_ids: tuple[str, ...] = ()
+    # The `row_key` of each.
+    row_keys: tuple[int | None, ...] = ()
     # Whether an outage or a lost worker could explain its entry.
     is_retryable: bool = False
     # The failures that no executor, worker or outage of their stage can have caused.

@@ -128,10 +128,12 @@ class StageRounds:
     def _is_probing(self) -> bool:
         return self._probe.intersect(self._context.leases.leased)
 
-    def compare_rows(self, previous: Failure, failure: Failure) -> None:
-        """Take two successive failures of one input."""
-        row_keys = {previous.row_key, failure.row_key} - {None}
-        self._has_moved |= previous.stage == failure.stage and len(row_keys) > 1
+    def compare_rows(self, record: FailureRecord, failure: Failure) -> None:
+        """Take an input's next failure. Concurrent calls reach its invalid rows in any order."""
+        previous = record.report.failure
+        is_invalid = record.row_keys.count(failure.row_key) >= _PROBE_COUNT
+        if previous.stage == failure.stage and (failure.may_be_temporary or not is_invalid):
+            self._has_moved |= len({previous.row_key, failure.row_key} - {None}) > 1
 
     def record_failure(self, holder_id: str, record: FailureRecord, time_s: float) -> None:
         report, context = record.report, self._context
