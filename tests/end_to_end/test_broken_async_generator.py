@@ -1,4 +1,4 @@
-"""An async generator that always raises after its first row stops its job only after minutes."""
+"""An async generator that always raises after its first row stops its job."""
 
 import pytest
 
@@ -6,14 +6,8 @@ import headrace as hr
 
 pytestmark = pytest.mark.slow
 
-_LOOKS_TRANSIENT = pytest.mark.xfail(
-    reason="its failures seem to move between rows",
-    strict=False,  # It depends on the order in which its calls fail.
-    raises=TimeoutError,
-)
 
-
-@pytest.mark.parametrize("should_yield", [False, pytest.param(True, marks=_LOOKS_TRANSIENT)])
+@pytest.mark.parametrize("should_yield", [False, True])
 def test_async_generator_that_always_raises_stops_the_job(tmp_path, should_yield):
     def decode_frames(row):
         yield from ({"frame": index} for index in range(300 if row["item"] < 8 else 3))
