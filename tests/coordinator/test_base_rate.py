@@ -7,8 +7,9 @@ import random
 import pytest
 
 from headrace.protocol.messages import control
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.reports import StageCounters, StageReport
-from tests.support.coordinator_harness import STAGES, start_cluster
+from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 STEP_S = 0.5
 
@@ -131,3 +132,18 @@ def test_as_many_fatal_inputs_as_workers_do_not_excuse_each_other():
 
     assert sorted(cluster.harness.table.errors) == [0, 1, 2, 3]
     assert cluster.fatal_count <= 6 * 4
+
+
+@pytest.mark.parametrize("has_progress", [False, True])
+def test_stored_part_clears_the_losses_of_its_input(has_progress):
+    cluster = ChurnCluster(4, 1, input_s=1000)
+    for index in range(6):
+        cluster.run_job(20)
+        for rank, worker_id in enumerate(cluster.worker_ids):
+            if cluster.harness.held[worker_id]:
+                parts = [PartId(0, "key", "digest", 0, 1 + index * has_progress)]
+                cluster.harness.send_message(worker_id, control.ReportParts(RUN_ID, 0, parts))
+                cluster.replace_worker(rank)
+                break
+
+    assert cluster.count_suspects() == (not has_progress)

@@ -67,10 +67,8 @@ class StageRounds:
         )
         # Whether the stage has worked in this run, and some input has been committed.
         self._is_proven = False
-        # False from when the probes are exhausted and entries are due, until an input is committed.
-        self._needs_canaries = True
-        # Likewise for the inputs that have the entry of an earlier job, and so lose nothing by it.
-        self._checks_retries = True
+        # From when the probes are exhausted until a commit: the inputs that need no canary.
+        self._exempt = BitMap()
         self._error_types: set[str] = set()
         # The index of the next check, and the position, failure and time, of each new failure.
         self._unchecked: deque[tuple[int, int, Failure, float]] = deque()
@@ -125,6 +123,10 @@ class StageRounds:
         )
 
     @property
+    def _runs_canaries(self) -> bool:
+        return not (self._exempt and self.inputs.held <= self._exempt)
+
+    @property
     def _is_probing(self) -> bool:
         return self._probe.intersect(self._context.leases.leased)
 
@@ -148,11 +150,8 @@ class StageRounds:
             )
         if (
             failure.kind == "invalid"
-            or (not self._needs_canaries and failure.error_type in self._error_types)
-            or (
-                is_retry
-                and (is_hopeless or not (self._checks_retries and context.canaries.outputs))
-            )
+            or (position in self._exempt and failure.error_type in self._error_types)
+            or (is_retry and (is_hopeless or not context.canaries.outputs))
         ):
             self._count_without_check(record, time_s)
             return
@@ -181,7 +180,7 @@ class StageRounds:
 
     def record_outputs(self, positions: BitMap, time_s: float) -> None:
         """Note that the inputs at `positions`, which passed the stage, have been committed."""
-        self._is_proven = self._needs_canaries = self._checks_retries = True
+        self._is_proven, self._exempt = True, BitMap()
         self._failed_probes, self._stop_deadline_s = [], time_s + OUTAGE_TIMEOUT_S
         # Their calls may have been at any time of the run, and on any worker.
         self.breaker.record_success("", self._context.start_s)
@@ -228,12 +227,12 @@ class StageRounds:
         if not is_overdue:
             self._overdue_positions = None
         is_overdue = is_overdue and not self._is_probing
-        if (is_overdue or are_probes_exhausted) and self.inputs.held <= context.earlier_errors:
-            self._checks_retries = False
-            self._count_held_inputs(time_s)
-            return None
-        if is_overdue:
-            if not (context.accepts_all_errors and self._failed_probes):
+        # An input that has the entry of an earlier job loses nothing by getting it again.
+        has_only_retries = self.inputs.held <= context.earlier_errors
+        if not (is_overdue or are_probes_exhausted):
+            return self._fault
+        if not has_only_retries and (not context.accepts_all_errors or not self._failed_probes):
+            if is_overdue:
                 if self._has_pending_success(time_s):
                     return self._fault
                 return (
@@ -241,25 +240,20 @@ class StageRounds:
                     f"{error}\nThe failed inputs have no error entry. Fix the cause and submit the "
                     "job again to resume it."
                 )
-        elif not are_probes_exhausted:
-            return self._fault
-        elif not (context.accepts_all_errors or self._is_proven):
-            return (
-                f"stage {name!r} has not succeeded for any input: {error}\nThe failed inputs have "
-                "no error entry. If they are invalid, pass max_error_rate=1 to write_delta() to "
-                "record them."
-            )
-        elif not context.accepts_all_errors and len(self.inputs.held) >= URGENT_FAILURE_COUNT:
-            return self._fault  # So many failures in a row are more likely an outage.
-        self._needs_canaries = False
-        self._count_held_inputs(time_s)
-        return None
-
-    def _count_held_inputs(self, time_s: float) -> None:
+            if not self._is_proven:
+                return (
+                    f"stage {name!r} has not succeeded for any input: {error}\nThe failed inputs "
+                    "have no error entry. If they are invalid, pass max_error_rate=1 to "
+                    "write_delta() to record them."
+                )
+            if len(self.inputs.held) >= URGENT_FAILURE_COUNT:
+                return self._fault  # So many failures in a row are more likely an outage.
+        self._exempt = context.earlier_errors if has_only_retries else context.leases.outstanding
         self._set_state("closed", time_s)
         self._resolve_failures(self._check_count, is_stage_up=False)
         for position in self.inputs.waiting.copy():
-            self._count_without_check(self._context.records[position], time_s)
+            self._count_without_check(context.records[position], time_s)
+        return None
 
     def _has_pending_success(self, time_s: float) -> bool:
         """Return whether the stage emits rows while a canary or a first output is unfinished.
@@ -307,7 +301,7 @@ class StageRounds:
         failure = record.report.failure
         record.is_retryable |= failure.may_be_temporary
         # Exhausted probes have already waited for an outage to end.
-        may_be_outage = failure.may_be_outage and self._needs_canaries
+        may_be_outage = failure.may_be_outage and record.report.position not in self._exempt
         failure = replace(failure, row_key=0, exact_row_key=0, may_be_outage=may_be_outage)
         if failure.stage == self.spec.name:
             self.inputs.count_failure(record, CountedFailure(failure, time_s, time_s))
@@ -386,7 +380,7 @@ class StageRounds:
         self._check_times_s[worker_id] = time_s
         # One canary shows that an outage has ended, and more would use up a quota.
         count = 1 if self.breaker.state == "open" or timeout_s else _CANARY_COUNT
-        if self._needs_canaries and (positions := self._search.select_canaries(count)):
+        if self._runs_canaries and (positions := self._search.select_canaries(count)):
             handle_results = partial(self._reroute_canaries, worker_id, finish_check)
             canaries.lease_canaries(holder_id, positions, handle_results, options=options)
         else:
@@ -449,7 +443,7 @@ class StageRounds:
         is_refusing = len(self._refused) >= min(len(self.inputs.held), _REFUSED_COUNT)
         if state == "open" or (state is None and is_refusing):
             self.inputs.record_outage(breaker.success_time_s, time_s)
-        if state is None and (self._has_moved or not self._needs_canaries):
+        if state is None and (self._has_moved or not self._runs_canaries):
             state = "half_open"
         self._has_moved, self._last_check_s = False, start_s
         self._set_state(state or "open", time_s)
