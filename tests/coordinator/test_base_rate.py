@@ -134,16 +134,30 @@ def test_as_many_fatal_inputs_as_workers_do_not_excuse_each_other():
     assert cluster.fatal_count <= 6 * 4
 
 
-@pytest.mark.parametrize("has_progress", [False, True])
-def test_stored_part_clears_the_losses_of_its_input(has_progress):
+@pytest.mark.parametrize(
+    ("start", "step", "is_suspect"), [(0, 1, False), (0, 0, True), (1, 1, True)]
+)
+def test_only_a_longer_prefix_of_stored_parts_clears_losses(start, step, is_suspect):
     cluster = ChurnCluster(4, 1, input_s=1000)
     for index in range(6):
         cluster.run_job(20)
         for rank, worker_id in enumerate(cluster.worker_ids):
             if cluster.harness.held[worker_id]:
-                parts = [PartId(0, "key", "digest", 0, 1 + index * has_progress)]
+                parts = [PartId(0, "key", "digest", start, 2 + index * step)]
                 cluster.harness.send_message(worker_id, control.ReportParts(RUN_ID, 0, parts))
                 cluster.replace_worker(rank)
                 break
 
-    assert cluster.count_suspects() == (not has_progress)
+    assert cluster.count_suspects() == is_suspect
+
+
+def test_deaths_before_a_stored_part_do_not_excuse_a_fatal_input():
+    cluster = ChurnCluster(4, 1, input_s=1, fatal_delays_s={0: itertools.repeat(3)})
+    while cluster.fatal_count < 2:
+        cluster.run_job(STEP_S)
+    report = control.ReportParts(RUN_ID, 0, [PartId(0, "key", "digest", 0, 1)])
+    cluster.harness.send_message(cluster.worker_ids[0], report)
+
+    cluster.run_job(200)
+
+    assert (list(cluster.harness.table.errors), cluster.fatal_count) == ([0], 2 + 5)

@@ -594,6 +594,7 @@ class Run:
             self._parts.check_ownership_if_due(time_s)
         if self._parts.handle_report(report, self.leases.outstanding):
             self._record_upload(worker_id, time_s)
+        if self._parts.update_prefix(report.position):
             self._failures.record_progress(report.position)
 
     def _retire_worker(self, worker_id: str, time_s: float) -> None:

@@ -165,6 +165,21 @@ class DeathLog:
             else:
                 self._tracked.remove(position)
 
+    def record_progress(self, position: int) -> None:
+        """Forget the losses of an input that has got further. If it runs alone, it goes on so.
+
+        It may yet prove fatal, so those deaths remain no part of the base rate against it.
+        """
+        if position in self.isolated:
+            record = self._context.records[position]
+            record.losses = tuple(loss for loss in record.losses if not loss.is_isolated)
+        elif position in self._lost:
+            deaths = [death for death in self._deaths if position in death.positions]
+            self.clear_losses(BitMap([position]))
+            self._lost.add(position)
+            for death in deaths:
+                death.positions.add(position)
+
     def handle_tick(self, time_s: float) -> None:
         if time_s < self._next_update_s:
             return
@@ -236,7 +251,7 @@ class DeathLog:
         # A death that another suspect may have caused will never be confirmed.
         pending_count = sum(
             time_s < loss.death.time_s + _CONFIRMATION_S
-            or loss.death.positions.intersection_cardinality(self._repeated) <= 1
+            or loss.death.lost.intersection_cardinality(self._repeated) <= 1
             for loss in attempts
             if loss not in confirmed
         )
@@ -280,5 +295,5 @@ def _is_confirmed(loss: Loss, record: FailureRecord, time_s: float) -> bool:
     """
     death = loss.death
     due_s = death.time_s + _CONFIRMATION_S if record.failed_bytes else death.confirmation_s
-    has_others = len(death.positions) > (record.report.position in death.positions)
+    has_others = len(death.lost) > (record.report.position in death.lost)
     return due_s is not None and time_s >= due_s and not has_others

@@ -15,6 +15,8 @@ _MIN_FAILURE_COUNT = 2
 # are fewer, an exception needs the first of these counts, and a possible outage the second.
 _MIN_COMPARED_COUNT = 32
 _RARE_ERROR_COUNT, _RARE_OUTAGE_COUNT = 3, 6
+# Timeouts that span this long need neither, because each costs the job's end so much.
+_SLOW_HANG_S = 2 * MIN_OUTAGE_TIMEOUT_S
 # If valid inputs fail n times in a row with probability p, they fail 3n times with about p cubed.
 _TRANSIENT_FACTOR = 3
 _REFUSAL_INCREMENT, _MAX_REFUSAL_COUNT = 2, 20
@@ -228,7 +230,10 @@ class StageEvidence:
         error_type, is_slow = failure.error_type, duration_s >= OUTAGE_TIMEOUT_S
         is_rare = self._input_count < _MIN_COMPARED_COUNT
         min_count = _MIN_FAILURE_COUNT
-        may_be_outage = failure.may_be_outage and not (is_slow or failure.is_cpu_bound)
+        is_slow_hang = failure.kind == "timeout" and duration_s >= _SLOW_HANG_S
+        may_be_outage = failure.may_be_outage and not (
+            is_slow or is_slow_hang or failure.is_cpu_bound
+        )
         if failure.kind == "killed" or (is_rare and may_be_outage):
             min_count = _RARE_OUTAGE_COUNT
         elif is_rare and failure.kind == "error":

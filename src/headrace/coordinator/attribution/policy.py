@@ -77,8 +77,8 @@ class FailurePolicy:
         self.escalation.suspects.update_suspects()
 
     def record_progress(self, position: int) -> None:
-        """Forget the losses of an input of which a further part has been stored."""
-        self.escalation.deaths.clear_losses(BitMap([position]))
+        """Forget the losses of an input whose stored parts have passed its earlier attempts."""
+        self.escalation.deaths.record_progress(position)
         self.escalation.suspects.update_suspects()
 
     def record_bundle(self, bundle: Bundle, time_s: float) -> None:
@@ -209,13 +209,15 @@ class FailurePolicy:
         positions = BitMap([position]) - self._stalled - context.held - leases.exclusive
         if leases.available or not (holder_ids := list(leases.find_holders(positions))):
             return
+        spec = context.stages[stage_index or 0]
+        if spec.max_concurrency and len(leases.outstanding) > spec.max_concurrency:
+            return  # It would take a share from other inputs.
         options = AttemptOptions(timeout_stage_index=stage_index)
         worker_ids = [k for k in context.scheduler.list_retry_candidates() if k not in holder_ids]
         if worker_ids:
             worker_id = min(worker_ids, key=host_id.__eq__)
             # A probe would have the executor of an async stage to itself.
-            is_async = stage_index is not None and context.stages[stage_index].is_async
-            role: AttemptRole = "urgent" if is_async else "probe"
+            role: AttemptRole = "urgent" if spec.is_async else "probe"
             context.scheduler.retry_inputs(worker_id, positions, role, options)
         elif context.scheduler.accepts_inputs(holder_ids[0]):
             # A worker cannot hold two leases of one input.

@@ -23,6 +23,8 @@ class PartRegistry:
         self._parts: dict[int, set[PartId]] = {}
         # By position: the most units that its parts of one digest have covered.
         self._unit_counts: dict[int, int] = {}
+        # Likewise, the most units that were stored without a gap from the first one.
+        self._prefix_counts: dict[int, int] = {}
         self._positions = BitMap()
         self._next_check_s = -math.inf
 
@@ -46,12 +48,19 @@ class PartRegistry:
         parts = self._parts.get(report.position, set())
         parts.difference_update(report.rejected_parts)
         self._delete_parts(report.rejected_parts)
-        units: defaultdict[str, BitMap] = defaultdict(BitMap)
-        for part in parts:
-            units[part.digest].add_range(part.start, part.stop)
-        unit_count = max(map(len, units.values()), default=0)
+        unit_count = max(map(len, self._list_units(report.position)), default=0)
         if has_grown := unit_count > self._unit_counts.get(report.position, 0):
             self._unit_counts[report.position] = unit_count
+        return has_grown
+
+    def update_prefix(self, position: int) -> bool:
+        """Return whether the input's first missing unit is a later one than ever before.
+
+        A fatal unit stops that, while other parts of its input are still being stored.
+        """
+        gaps = (units.flip(0, len(units) + 1).min() for units in self._list_units(position))
+        if has_grown := (count := max(gaps, default=0)) > self._prefix_counts.get(position, 0):
+            self._prefix_counts[position] = count
         return has_grown
 
     def check_ownership_if_due(self, time_s: float) -> None:
@@ -70,8 +79,16 @@ class PartRegistry:
         self._positions -= positions
         for position in positions:
             self._unit_counts.pop(position, None)
+            self._prefix_counts.pop(position, None)
         self._delete_parts([part for key in positions for part in sorted(self._parts.pop(key))])
 
     def _delete_parts(self, parts: list[PartId]) -> None:
         if parts:
             self._outbox.add_command(DeleteParts(self._job_id, parts))
+
+    def _list_units(self, position: int) -> list[BitMap]:
+        """Return the input's stored units, for each way in which it has been split."""
+        units: defaultdict[str, BitMap] = defaultdict(BitMap)
+        for part in self._parts.get(position, ()):
+            units[part.digest].add_range(part.start, part.stop)
+        return list(units.values())
