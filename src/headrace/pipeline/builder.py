@@ -233,10 +233,15 @@ class Pipeline:
         self,
         size: tuple[int, int] | None = None,
         crop: Literal["center"] | None = None,
+        quality: Literal["exact", "fast"] = "exact",
         **options: Unpack[ExecutionOptions],
     ) -> Self:
-        """Replace "data" with "image" (RGB uint8). `size` and `crop` are as for `decode_video`."""
-        decoder = ImageDecoder(size, crop=crop)
+        """Replace "data" with "image" (RGB uint8). `size` and `crop` are as for `decode_video`.
+
+        Args:
+            quality: "fast" reduces a large JPEG file while it is decoded, which changes its pixels.
+        """
+        decoder = ImageDecoder(size, crop=crop, quality=quality)
         return self._add_stage(build_stage("map", decoder, options, default_name="decode_image"))
 
     def decode_audio(

@@ -39,6 +39,11 @@ def convert_to_srgb(image: Image.Image, icc_profile: bytes | None) -> Image.Imag
     return image if image.mode == "RGB" else image.convert("RGB")
 
 
+def needs_conversion(icc_profile: bytes | None, mode: str) -> bool:
+    """Return whether `convert_to_srgb` changes the colors of an image of `mode`."""
+    return bool(icc_profile and _build_srgb_transform(icc_profile, mode))
+
+
 def _is_signed(image: Image.Image) -> bool:
     tags: Any = getattr(image, "tag_v2", {})
     return bool(tags.get(TiffImagePlugin.SAMPLEFORMAT, (_UNSIGNED,))[0] == _SIGNED)

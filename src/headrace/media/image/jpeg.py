@@ -6,7 +6,9 @@ import re
 import warnings
 from typing import Any, BinaryIO, NamedTuple
 
+import numpy as np
 import simplejpeg
+from numpy.typing import NDArray
 from PIL import JpegImagePlugin
 
 from headrace.errors import MediaError
@@ -45,11 +47,39 @@ class JpegFile(NamedTuple):
     frame_type: int | None
 
     def open_file(self, metadata: list[bytes]) -> BinaryIO:
-        return io.BytesIO(b"".join([_START_MARKER, *metadata, self.tables, self.scans]))
+        return io.BytesIO(self.join_segments(metadata))
+
+    def join_segments(self, metadata: list[bytes]) -> bytes:
+        return b"".join([_START_MARKER, *metadata, self.tables, self.scans])
 
     def list_valid_metadata(self) -> list[bytes]:
         header = self._replace(scans=self.scans[:256])
         return [segment for segment in self.metadata if _can_parse(header.open_file([segment]))]
+
+    def decode_intact_scans(self, image: Any, reduction: int) -> NDArray[np.uint8] | None:
+        """Return the pixels of `image`, or None unless libjpeg has no reason for any warning.
+
+        It makes the check of `verify_scans` in the same pass, which then would find nothing.
+
+        Args:
+            reduction: Divide the width and the height by 1, 2, 4 or 8 in the DCT domain.
+        """
+        is_plain = self.frame_type in (*_SEQUENTIAL_TYPES, _PROGRESSIVE) and image.mode != "CMYK"
+        if not is_plain or self.scans.rfind(_END_MARKER) < 0:
+            return None
+        height, width = (-(-length // reduction) for length in image.size[::-1])
+        limits = {"min_height": height, "min_width": width} if reduction > 1 else {}
+        data, color_space = (
+            self.join_segments(self.metadata),
+            "GRAY" if image.mode == "L" else "RGB",
+        )
+        try:
+            pixels: NDArray[np.uint8] = simplejpeg.decode_jpeg(
+                data, color_space, **limits, strict=True
+            )
+        except ValueError:
+            return None
+        return pixels if pixels.shape[:2] == (height, width) else None
 
     def verify_scans(self, image: Any) -> "JpegFile":
         """Return the file with an end at which Pillow raises an error unless it has all pixels.
@@ -115,7 +145,7 @@ class JpegFile(NamedTuple):
         return len(coefficients) >= 64 * component_count
 
     def _find_warning(self, is_cmyk: bool) -> str:
-        data, color_space = self.open_file([]).read(), "CMYK" if is_cmyk else "GRAY"
+        data, color_space = self.join_segments([]), "CMYK" if is_cmyk else "GRAY"
         try:
             simplejpeg.decode_jpeg(data, color_space, min_height=1, min_width=1, strict=True)
         except ValueError as error:

@@ -7,7 +7,7 @@ import warnings
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 import pillow_heif
@@ -16,10 +16,11 @@ from PIL import ExifTags, Image, ImageFile, PngImagePlugin, UnidentifiedImageErr
 
 from headrace.errors import MediaError
 from headrace.media.image import png
-from headrace.media.image.colors import convert_to_srgb, flatten_image
+from headrace.media.image.colors import convert_to_srgb, flatten_image, needs_conversion
 from headrace.media.image.jpeg import JPEG_SIGNATURE, split_jpeg
+from headrace.media.image.resize import can_resize, resize_pixels
 from headrace.media.image.tiff import TIFF_SIGNATURES, read_float_tiff
-from headrace.media.rows import Crop, Size, compute_center_margins
+from headrace.media.rows import Crop, Quality, Size, compute_center_margins
 from headrace.media.validation.declared_size import read_at
 
 pillow_heif.register_heif_opener(decode_threads=0, thumbnails=False, depth_images=False)
@@ -32,6 +33,8 @@ MAX_PNG_METADATA_BYTES = 256 << 20
 _MAX_PIXELS_PER_BYTE = 1032 * 8
 _BOUNDED_EXPANSION_FORMATS = ("PNG", "JPEG", "MPO", "BMP")
 _REDUCED_IMAGE = 1
+# With quality="fast", libjpeg leaves at least this many pixels per output pixel on each axis.
+_MIN_OVERSAMPLING = 1.5
 _PILLOW_ERRORS = (
     OSError,
     SyntaxError,
@@ -60,12 +63,27 @@ _TRANSPOSITIONS = {
 }
 
 
-def read_image(file: BinaryIO, size: Size | None, crop: Crop | None) -> NDArray[np.uint8]:
+class _LoadedImage(NamedTuple):
+    """If there are `pixels`, they are those of `image`, which has only its metadata loaded."""
+
+    image: Image.Image
+    orientation: Any
+    pixels: NDArray[np.uint8] | None = None
+    # Each of `pixels` stands for a square with this side.
+    reduction: int = 1
+
+
+def read_image(
+    file: BinaryIO, size: Size | None, crop: Crop | None, quality: Quality = "exact"
+) -> NDArray[np.uint8]:
     """Return the first image in `file`, scaled to `size`, or raise `MediaError`."""
     try:
         with _override_pillow_settings():
-            image = _load_image(file)
-            orientation = _read_orientation(image)
+            if read_at(file, 0, len(JPEG_SIGNATURE)) == JPEG_SIGNATURE:
+                loaded = _load_jpeg(read_at(file, 0, -1), size if quality == "fast" else None)
+            else:
+                image = _load_image(file)
+                loaded = _LoadedImage(image, _read_orientation(image))
     except UnidentifiedImageError as error:
         raise MediaError(
             f"the file is corrupt or not in a supported image format ({', '.join(FORMATS)})"
@@ -75,17 +93,50 @@ def read_image(file: BinaryIO, size: Size | None, crop: Crop | None) -> NDArray[
     except _PILLOW_ERRORS as error:
         raise MediaError(f"the image is truncated or corrupt: {error}") from error
 
-    icc_profile = image.info.get("icc_profile")
-    image = flatten_image(image)
-    if size is not None:
-        width, height = image.size
-        stored_size = size[::-1] if orientation in (5, 6, 7, 8) else size
-        top, left = compute_center_margins((height, width), stored_size) if crop else (0, 0)
-        box = (left, top, width - left, height - top)
-        image = image.resize(stored_size[::-1], Image.Resampling.BILINEAR, box)
-    if orientation in _TRANSPOSITIONS:
-        image = image.transpose(_TRANSPOSITIONS[orientation])
-    return np.array(convert_to_srgb(image, icc_profile))
+    icc_profile, pixels = loaded.image.info.get("icc_profile"), loaded.pixels
+    if size is None:
+        result = flatten_image(loaded.image) if pixels is None else pixels
+    else:
+        result = _resize_image(loaded, _orient_size(size, loaded.orientation), crop)
+    is_upright = loaded.orientation not in _TRANSPOSITIONS
+    if isinstance(result, np.ndarray):
+        if is_upright and result.shape[2] == 3 and not needs_conversion(icc_profile, "RGB"):
+            return result
+        result = _convert_pixels(result)
+    if not is_upright:
+        result = result.transpose(_TRANSPOSITIONS[loaded.orientation])
+    return np.array(convert_to_srgb(result, icc_profile))
+
+
+def _resize_image(
+    loaded: _LoadedImage, size: Size, crop: Crop | None
+) -> Image.Image | NDArray[np.uint8]:
+    image, _, pixels, reduction = loaded
+    width, height = image.size
+    top, left = compute_center_margins((height, width), size) if crop else (0, 0)
+    box = (
+        left / reduction,
+        top / reduction,
+        (width - left) / reduction,
+        (height - top) / reduction,
+    )
+    # A conversion of the colors could multiply a difference of one level from Pillow's filter.
+    is_converted = pixels is not None and needs_conversion(
+        image.info.get("icc_profile"), image.mode
+    )
+    if pixels is not None and can_resize(size, box) and (reduction > 1 or not is_converted):
+        return resize_pixels(pixels, size, box)
+    image = flatten_image(image) if pixels is None else _convert_pixels(pixels)
+    return image.resize(size[::-1], Image.Resampling.BILINEAR, box)
+
+
+def _convert_pixels(pixels: NDArray[np.uint8]) -> Image.Image:
+    return Image.fromarray(pixels if pixels.shape[2] == 3 else pixels[:, :, 0])
+
+
+def _orient_size(size: Size, orientation: Any) -> Size:
+    """Return the size that the stored image must get for the upright one to have `size`."""
+    return size[::-1] if orientation in (5, 6, 7, 8) else size
 
 
 @contextmanager
@@ -100,6 +151,29 @@ def _override_pillow_settings() -> Iterator[None]:
             setattr(module, name, value)
 
 
+def _load_jpeg(data: bytes, min_size: Size | None) -> _LoadedImage:
+    """With `min_size`, which is upright, the pixels may be reduced to a multiple of that."""
+    jpeg = split_jpeg(data)
+    try:
+        image = _open_image(jpeg.open_file(jpeg.metadata), len(data))
+    except _PILLOW_ERRORS:
+        jpeg = jpeg._replace(metadata=jpeg.list_valid_metadata())
+        image = _open_image(jpeg.open_file(jpeg.metadata), len(data))
+    orientation, reduction = _read_orientation(image), 1
+    if min_size:
+        height, width = _orient_size(min_size, orientation)
+        max_reduction = min(image.height / height, image.width / width) / _MIN_OVERSAMPLING
+        reduction = next((factor for factor in (8, 4, 2) if factor <= max_reduction), 1)
+    if (pixels := jpeg.decode_intact_scans(image, reduction)) is not None:
+        return _LoadedImage(image, orientation, pixels, reduction)
+    if (verified := jpeg.verify_scans(image)) is not jpeg:
+        image = _open_image(verified.open_file(jpeg.metadata), len(data))
+    image.load()
+    if image.mode != "CMYK":  # It is scaled like a file without the cause of the warning.
+        pixels = np.array(image).reshape(image.height, image.width, -1)
+    return _LoadedImage(image, orientation, pixels)
+
+
 def _load_image(file: BinaryIO) -> Image.Image:
     file_bytes = file.seek(0, io.SEEK_END)
     signature = read_at(file, 0, len(png.PNG_SIGNATURE))
@@ -109,15 +183,6 @@ def _load_image(file: BinaryIO) -> Image.Image:
         png.check_pixel_data(chunks)
         if image.tile[0].args == "RGB;16B" and "transparency" in image.info:
             _apply_16_bit_color_key(image, file)
-    elif signature.startswith(JPEG_SIGNATURE):
-        jpeg = split_jpeg(read_at(file, 0, -1))
-        try:
-            image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
-        except _PILLOW_ERRORS:
-            jpeg = jpeg._replace(metadata=jpeg.list_valid_metadata())
-            image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
-        if (verified := jpeg.verify_scans(image)) is not jpeg:
-            image = _open_image(verified.open_file(jpeg.metadata), file_bytes)
     else:
         try:
             image = _open_image(file, file_bytes)
@@ -157,7 +222,7 @@ def _read_orientation(image: Image.Image) -> Any:
     try:
         with warnings.catch_warnings(action="ignore"):
             return image.getexif().get(ExifTags.Base.Orientation)
-    except (*_PILLOW_ERRORS, TypeError):
+    except (*_PILLOW_ERRORS, IndexError, TypeError):
         return None
 
 
