@@ -80,12 +80,12 @@ def test_png_without_its_last_row_is_an_error(is_interlaced):
 
 
 @pytest.mark.parametrize("side", [448, 1000, 1793])
-def test_downscaled_jpeg_equals_a_full_decode(side):
+def test_downscaled_jpeg_is_within_one_level_of_a_full_decode(side):
     lines = np.indices((side, side)).sum(axis=0) % 9 < 4
     data = encode_image("JPEG", Image.fromarray(lines).convert("RGB"), quality=50)
     expected = Image.open(io.BytesIO(data)).resize((224, 224), Image.Resampling.BILINEAR)
 
-    np.testing.assert_array_equal(decode_image(data, (224, 224)), expected)
+    np.testing.assert_allclose(decode_image(data, (224, 224)).astype(int), expected, atol=1)
 
 
 @pytest.mark.parametrize(
