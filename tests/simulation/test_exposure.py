@@ -1,5 +1,7 @@
 """A lost worker discards as few rows as possible, and a drain none that it has time for."""
 
+from collections import Counter
+
 import pytest
 
 from headrace.protocol.status_cell import IDLE
@@ -51,6 +53,14 @@ def test_model_finishes_one_long_input_before_it_gets_rows_of_the_next():
 
     run_until(cluster, lambda: cluster.has_succeeded)
     assert cluster.clock.now_s < 5 + 1.03 * 300
+
+
+def test_batches_of_a_model_without_a_cost_per_call_stop_growing_at_the_second_size():
+    cluster = start_cluster(1, [0.5] * 200)
+
+    run_until(cluster, lambda: cluster.has_succeeded)
+
+    assert max(Counter(cluster.world.scenario.call_times_s).values()) == 4
 
 
 def test_last_long_input_feeds_the_models_of_all_workers():

@@ -228,6 +228,7 @@ class WorkerState:
     def _schedule_work(self) -> None:
         lease_buffer = self._lease_buffer
         self._supervision.settle_failures()
+        self._pool_set.replace_stale_plan()
         self._grants.grant_requests()
         self._pauses.update_pauses()
         self._context.is_out_of_inputs = lease_buffer.holds_leases and not lease_buffer.unstarted

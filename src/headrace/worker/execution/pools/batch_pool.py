@@ -77,7 +77,11 @@ class BatchPool(RowPool):
 
     def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
         self._is_order_checked |= done.is_order_checked
-        return super().record_task(executor, task, done)
+        slow_start_rows = self._slow_start_rows
+        call_rows = super().record_task(executor, task, done)
+        # This call may show that a larger one gains nothing, and the order probe would repeat that.
+        self.is_plan_stale |= self._slow_start_rows > slow_start_rows
+        return call_rows
 
     def record_failed_batch(self, message: BatchFailed) -> None:
         """Halve the batches. For invalid rows, do so only while bisection costs more than calls."""

@@ -76,6 +76,8 @@ class Pool(ABC):
         self.expects_rows = self.is_writer or bool(self.stages[0].resources)
         self.layout = SlotLayout(context.spec, self.stages[0], context.stages)
         self.plan = StagePlan()
+        # Set if the next task must not be sized by `plan`, because it lacks a recent measurement.
+        self.is_plan_stale = False
         self.monitor = PoolMonitor(context, self.stages, self.executors)
         self.replacement = ExecutorReplacement()
         # Set while a request at or after this stage waits for memory.
@@ -189,6 +191,7 @@ class Pool(ABC):
 
     def set_plan(self, plan: StagePlan) -> None:
         self.plan, self.queue.limit_bytes = plan, plan.queue_bytes
+        self.is_plan_stale = False
 
     def needs_executor(self) -> bool:
         if not self.executors:

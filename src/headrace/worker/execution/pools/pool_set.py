@@ -49,16 +49,12 @@ class PoolSet:
             for pool in self.pools
         )
         is_due = is_changing or self._elapsed_s > _STEADY_INTERVAL_S or not self._profiles
-        if not (self.pools and is_due):
-            return
-        self._elapsed_s = 0.0
-        self._profiles = [self._update_profile(pool) for pool in self.pools]
-        self._bounds = [pool.build_bounds() for pool in self.pools]
-        self.plan = compute_plan(self._profiles, self._bounds, self._build_limits(), self.plan)
-        self._context.has_free_cores = not self.plan.is_cpu_bound
-        self._flow.planned_heap_bytes = int(self.plan.heap_bytes) + self._measure_unplanned_bytes()
-        for pool, stage_plan in zip(self.pools, self.plan.stages, strict=True):
-            pool.set_plan(stage_plan)
+        if self.pools and is_due:
+            self._replace_plan()
+
+    def replace_stale_plan(self) -> None:
+        if any(pool.is_plan_stale for pool in self.pools):
+            self._replace_plan()
 
     def compute_supply_rate(self, stage_index: int) -> float:
         """Return the rows per second for a stage that could be made beyond those used here."""
@@ -75,6 +71,16 @@ class PoolSet:
             self._gains = self._compute_gains()
             self._gains_expiry_s = self._context.now_s + _GAINS_INTERVAL_S
         return self._gains
+
+    def _replace_plan(self) -> None:
+        self._elapsed_s = 0.0
+        self._profiles = [self._update_profile(pool) for pool in self.pools]
+        self._bounds = [pool.build_bounds() for pool in self.pools]
+        self.plan = compute_plan(self._profiles, self._bounds, self._build_limits(), self.plan)
+        self._context.has_free_cores = not self.plan.is_cpu_bound
+        self._flow.planned_heap_bytes = int(self.plan.heap_bytes) + self._measure_unplanned_bytes()
+        for pool, stage_plan in zip(self.pools, self.plan.stages, strict=True):
+            pool.set_plan(stage_plan)
 
     def _update_profile(self, pool: Pool) -> StageProfile:
         awaits_rows = bool(pool.queue or pool.expects_rows)
