@@ -1,7 +1,7 @@
 # The summary reported more than the memory budget
 
 **How it showed.** DINOv2-small and whisper-tiny on one worker reported peaks of 102% and 103% of 5 GB, and three inputs ran again. The
-sampled PSS peaked at 2.6 GB. With 3,500 MB and 2 cores, four runs reported 101.6%, 112.7%, about 101% and 100.9%.
+sampled PSS peaked at 2.6 GB. With 3,500 MB and 2 cores, four runs reported 101.6%, 112.7%, 100.9% and 100.9%.
 
 **Wrong guess.** The first call of a library, whose pages pass no gate. A trace of the ledger at each event showed no such growth: the
 overhead rose by exactly 209 MiB in one step, and the monitor's polls did not.

@@ -73,12 +73,15 @@ class SuspectScheduler:
             return not (running_count or is_loading or self._find_uncovered_executor(pool))
         # One further executor must fit, so that the next rows preempt no suspect.
         heap_bytes = pool.monitor.profile.heap_bytes
-        if not (detached := [executor for other in self._pools for executor in other.detached]):
-            return True
         # A copy of a valid slow call would take the core of a call that is closer to its end.
-        computing_count = sum(executor.is_computing for executor in detached)
+        computing_count = sum(
+            executor.is_computing and (executor.is_stalled or executor.has_low_priority)
+            for executor in self._supervision.executors.values()
+        )
         if computing_count and computing_count + running_count >= self._context.spec.cpu_count:
             return False
+        if not any(other.detached for other in self._pools):
+            return True
         if pool.is_ending:  # The plan knows no rates, and no other rows need the idle executors.
             idle_count = sum(executor.is_idle for executor in pool.executors)
             return idle_count + self._context.ledger.available_bytes // heap_bytes >= 2
