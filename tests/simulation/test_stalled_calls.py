@@ -6,13 +6,15 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from headrace.protocol.messages.job import WorkerSpec
 from headrace.units import MIB
 from headrace.worker.commands import LowerPriority, StartExecutor
 from simulation.churn.scenario import ChurnScenario, ChurnWorkload
 from simulation.clock import Clock
 from simulation.cluster import Cluster
 from simulation.runner import run_seed
-from simulation.scenario import InputProfile, generate_scenario
+from simulation.scenario import InputProfile, Scenario, build_stages, generate_scenario
+from simulation.stage_executors import StageExecutor
 
 pytestmark = pytest.mark.slow
 
@@ -95,6 +97,24 @@ def test_input_that_crashes_the_model_costs_three_loads(crash_count, max_unused_
     job.finish()
 
     assert job.count_starts()[MODEL] <= 2 + 3 * crash_count + max_unused_count
+
+
+def test_confirmation_of_a_valid_slow_call_does_not_run_on_a_busy_core(monkeypatch):
+    slow_positions = []
+    call_stage = StageExecutor.call_stage
+
+    def record_call(executor, rows):
+        slow_positions.extend(row.position for row in rows if row.position == 8)
+        return call_stage(executor, rows)
+
+    monkeypatch.setattr(StageExecutor, "call_stage", record_call)
+    stages = [replace(stage, timeout_s=TIMEOUT_S) for stage in build_stages(["map"])]
+    worker = WorkerSpec(worker_id="", address="node", memory_bytes=512 * MIB, cpu_count=1)
+    inputs = [InputProfile(row_s=40 if position == 8 else 0.01) for position in range(12)]
+
+    run_seed(1, scenario=Scenario(stages, [worker], inputs))
+
+    assert slow_positions == [8]
 
 
 @pytest.mark.parametrize("seed", range(12))

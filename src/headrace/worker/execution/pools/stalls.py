@@ -37,6 +37,7 @@ class StallHandler:
                 ):
                     self._handle_stall(pool, executor)
                 elif executor.is_stalled:
+                    self._cancel_confirmations(executor)
                     executor.end_stall()
                     pool.attach_executor(executor)
         if not self._is_memory_needed():
@@ -56,6 +57,18 @@ class StallHandler:
                     offset = executor.status.activity * (len(pool.stages) > 1)
                     indexes[attempt.position] = pool.stage_index + offset
         return indexes
+
+    def _cancel_confirmations(self, executor: ExecutorState) -> None:
+        """End the canaries that were to confirm its stall. The coordinator cancels other copies."""
+        attempts = self._flow.attempts
+        stalled = [attempts[key] for key in executor.stalled_ids if key in attempts]
+        positions = {attempt.position for attempt in stalled if attempt.role != "canary"}
+        canary_ids = [
+            attempt.attempt_id
+            for attempt in map(attempts.__getitem__, sorted(self._flow.expedited_ids))
+            if attempt.position in positions and attempt.role == "canary"
+        ]
+        self._flow.settle_attempts(canary_ids, "done")
 
     def _handle_stall(self, pool: Pool, executor: ExecutorState) -> None:
         is_overdue = pool.monitor.is_overdue(executor)

@@ -71,8 +71,6 @@ class SuspectScheduler:
                 return not running_count
             is_loading = not (pool.executors and all(spare.is_ready for spare in pool.spares))
             return not (running_count or is_loading or self._find_uncovered_executor(pool))
-        # One further executor must fit, so that the next rows preempt no suspect.
-        heap_bytes = pool.monitor.profile.heap_bytes
         # A copy of a valid slow call would take the core of a call that is closer to its end.
         computing_count = sum(
             executor.is_computing and (executor.is_stalled or executor.has_low_priority)
@@ -82,6 +80,8 @@ class SuspectScheduler:
             return False
         if not any(other.detached for other in self._pools):
             return True
+        # One further executor must fit, so that the next rows preempt no suspect.
+        heap_bytes = pool.monitor.profile.heap_bytes
         if pool.is_ending:  # The plan knows no rates, and no other rows need the idle executors.
             idle_count = sum(executor.is_idle for executor in pool.executors)
             return idle_count + self._context.ledger.available_bytes // heap_bytes >= 2
