@@ -5,7 +5,8 @@ the proxy and the samplers get the others. The last line of the output is one JS
 
     efficiency            bare decoding time of the valid inputs / paid time, without faults
     goodput               the same with faults; the boot of a replacement is not paid
-    decoder_share         the user time of the decoders / paid time, which a noisy host moves less
+    decoder_share         the user time of the decoders / paid time
+    model_load            the share of the time for which each model sleeps; above 0.9 it limits
     lost_s_per_input      the core-seconds beyond bare decoding
     lost_s_per_loss       the machine-seconds beyond the run without faults
     repeated_s_per_loss   the part of those that went into rows which were computed again
@@ -13,6 +14,7 @@ the proxy and the samplers get the others. The last line of the output is one JS
     projected_goodput     efficiency * 0.995 * (1 - (96 + lost_s_per_loss) / 6320)
 """
 
+import contextlib
 import json
 import os
 import secrets
@@ -20,6 +22,7 @@ import shutil
 import signal
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 import click
@@ -27,9 +30,9 @@ import numpy as np
 
 from benchmarks.archive.bare import (
     BareCosts,
+    BareDecoders,
     decode_with_headrace,
     decode_with_pyav,
-    measure_bare_costs,
 )
 from benchmarks.archive.job import MODEL_NAMES, ArchiveJob, Measurement, run_job
 from benchmarks.archive.preemption import MODES, Preemption
@@ -52,10 +55,13 @@ _MEMORY_MIB_PER_CORE = 2048
 _DIRTY_INPUT_FACTOR, _MACHINE_LIFETIME_S, _REPLACEMENT_S = 0.995, 6320, 96
 
 
-def compute_work(inputs: list[Recording], *samples: BareCosts) -> np.ndarray:
+def compute_work(inputs: list[Recording], costs: BareCosts) -> np.ndarray:
     """Return the core-seconds that a bare decoder needs for each valid input."""
-    costs = {key: np.mean([sample[key] for sample in samples]) for key in samples[0]}
     return np.array([r.duration_s * costs[r.encoding] * (not r.is_damaged) for r in inputs])
+
+
+def count_rows(inputs: list[Recording]) -> int:
+    return SAMPLE_FPS * sum(item.duration_s for item in inputs if not item.is_damaged)
 
 
 def summarize_run(job: ArchiveJob, run: Measurement, work_s: np.ndarray) -> dict[str, object]:
@@ -63,6 +69,8 @@ def summarize_run(job: ArchiveJob, run: Measurement, work_s: np.ndarray) -> dict
         "goodput": work_s.sum() / run.paid_core_s,
         "decoder_share": run.cpu_shares.get("decode_video", 0) / 100,
         "wall_s": run.wall_s,
+        "bare_core_s": work_s.sum(),
+        "model_load": job.model_row_s * count_rows(job.inputs) / len(job.workers) / run.wall_s,
         "lost_s_per_input": (run.paid_core_s - work_s.sum()) / len(job.inputs),
         "byte_ratio": run.response_bytes / sum(recording.size_bytes for recording in job.inputs),
         "mean_request_mb": run.response_bytes / run.request_count / 1e6,
@@ -142,29 +150,29 @@ def main(
     move_to_spare_cores()
     report: dict[str, object] = {"seed": seed}
     violations = {}
-    with start_object_store(directory) as bucket_uri:
+    with start_object_store(directory) as bucket_uri, contextlib.ExitStack() as stack:
         inputs = upload_recordings(
             library, durations_s, damaged_count, stored_gb * 1e9, bucket_uri, directory, rng
         )
         os.sched_setaffinity(0, worker_cores)
+        bare = stack.enter_context(contextlib.closing(BareDecoders(library)))
         decoders = (decode_with_pyav, decode_with_headrace)
-        all_costs = {item: measure_bare_costs(library, directory, item) for item in decoders}
+        all_costs = {item: bare.take_costs(item) for item in decoders}
         decode, costs = min(all_costs.items(), key=lambda item: compute_work(inputs, item[1]).sum())
-        report["bare_s"] = {
+        report["initial_bare_core_s"] = {
             item.__name__: compute_work(inputs, all_costs[item]).sum() for item in decoders
         }
-        row_count = SAMPLE_FPS * sum(item.duration_s for item in inputs if not item.is_damaged)
+        row_count = count_rows(inputs)
         row_s = _MODEL_UTILIZATION * compute_work(inputs, costs).sum() / row_count / cpu_count
-        job = ArchiveJob(inputs, library, bucket_uri, [worker] * worker_count, latency_ms, row_s)
+        workers, run_slice = [worker] * worker_count, partial(bare.run_slice, decode)
+        job = ArchiveJob(inputs, library, bucket_uri, workers, latency_ms, row_s, run_slice)
         report |= {"input_count": len(inputs), "row_count": row_count}
         preemptions = {} if efficiency else {"fault_free": None}
         preemptions |= {"preempted": Preemption(preempt, interval_s)} if preempt else {}
         for name, preemption in preemptions.items():
             run = run_job(job, directory / name, preemption, rng)
-            earlier_costs, costs = costs, measure_bare_costs(library, directory, decode)
-            work_s = compute_work(inputs, earlier_costs, costs)
+            work_s = compute_work(inputs, bare.take_costs(decode))
             figures = summarize_run(job, run, work_s)
-            figures["later_bare_s"] = compute_work(inputs, costs).sum()
             if preemption:
                 figures |= summarize_losses(job, run, work_s, efficiency)
             else:

@@ -5,6 +5,7 @@ import threading
 import time
 import zlib
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,6 +37,7 @@ class ArchiveJob:
     workers: list[Worker]
     latency_ms: float
     model_row_s: float
+    run_bare_slice: Callable[[], None]
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,7 @@ class Measurement:
     """What one run cost.
 
     Attributes:
+        wall_s: Like all other figures, it omits the slices of the bare decoders.
         paid_core_s: The time of all cores, without the boot of replacements.
         computed_row_counts: How many rows of each input the first model was called with.
     """
@@ -92,19 +95,30 @@ def run_job(
         route_store_through(Link(job.latency_ms), counter),
         PreemptibleCluster(job.workers, directory) as cluster,
     ):
-        with ThreadPoolExecutor(1) as pool:
-            faults = preemption and pool.submit(cluster.preempt_workers, preemption, rng, stopped)
+        with ThreadPoolExecutor(2) as pool:
+            futures = [pool.submit(cluster.pause_periodically, job.run_bare_slice, stopped)]
+            if preemption:
+                futures.append(pool.submit(cluster.preempt_workers, preemption, rng, stopped))
             try:
-                wall_s = cluster.time_job(_build_pipeline(job, table_uri, directory), _TIMEOUT_S)
+                total_s = cluster.time_job(_build_pipeline(job, table_uri, directory), _TIMEOUT_S)
             finally:
                 stopped.set()
             end_time = time.monotonic()
-            if faults:
-                faults.result()
+        for future in futures:
+            future.result()
         violations = cluster.count_violations()
+    wall_s = cluster.measure_unpaused_time(end_time - total_s, end_time)
     boots_s = [
-        min(end, end_time) - start for start, end in cluster.boot_intervals if start < end_time
+        cluster.measure_unpaused_time(start, min(end, end_time))
+        for start, end in cluster.boot_intervals
+        if start < end_time
     ]
+    # The account cannot tell the slices from other load and from idle time.
+    cpu_shares = {
+        role: share * total_s / wall_s
+        for role, share in cluster.cpu_account.summarize_shares().items()
+        if not role.startswith(("idle", "other", "stolen"))
+    }
     numbers = np.concatenate([np.fromfile(path, np.int64) for path in directory.glob("*.rows")])
     return Measurement(
         wall_s,
@@ -114,7 +128,7 @@ def run_job(
         counter.request_count,
         counter.response_bytes,
         cluster.summarize_memory()["peak_mib"],
-        cluster.cpu_account.summarize_shares(),
+        cpu_shares | {"idle_or_other": 100 - sum(cpu_shares.values())},
         violations | _count_violations(job, table_uri),
     )
 

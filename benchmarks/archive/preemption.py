@@ -1,4 +1,4 @@
-"""A cluster whose machines are lost as in a cloud, and are replaced on the same cores."""
+"""A cluster that can be paused, and whose machines are lost and replaced as in a cloud."""
 
 import contextlib
 import itertools
@@ -7,17 +7,20 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from benchmarks.harness.cluster import Cluster
+from benchmarks.harness.memory import list_process_tree
 from benchmarks.harness.topology import Worker
 
 MODES = {"silent": ["silent"], "notice": ["notice"], "mixed": ["silent", "notice"]}
 _NOTICE_S = 30
+_PAUSE_INTERVAL_S = 4
 
 
 @dataclass(frozen=True)
@@ -33,7 +36,28 @@ class PreemptibleCluster(Cluster):
     def __init__(self, workers: Sequence[Worker], directory: Path) -> None:
         super().__init__(workers, directory)
         self.boot_intervals: list[tuple[float, float]] = []
+        self._pause_intervals: list[tuple[float, float]] = []
+        self._signal_lock = threading.Lock()
         self._lost_processes: list[subprocess.Popen[bytes]] = []
+
+    def pause_periodically(self, function: Callable[[], None], stopped: threading.Event) -> None:
+        """Call `function` with all nodes stopped, every few seconds until `stopped` is set."""
+        while not stopped.wait(_PAUSE_INTERVAL_S):
+            with self._signal_lock:
+                trees = [list_process_tree(process.pid) for process in self._processes.values()]
+                _signal_processes(trees, signal.SIGSTOP)
+                start_time = time.monotonic()
+                try:
+                    function()
+                finally:
+                    self._pause_intervals.append((start_time, time.monotonic()))
+                    _signal_processes(trees, signal.SIGCONT)
+
+    def measure_unpaused_time(self, start_time: float, end_time: float) -> float:
+        overlaps_s = (
+            min(end, end_time) - max(start, start_time) for start, end in self._pause_intervals
+        )
+        return end_time - start_time - sum(max(0, overlap_s) for overlap_s in overlaps_s)
 
     def preempt_workers(
         self, preemption: Preemption, rng: np.random.Generator, stopped: threading.Event
@@ -49,12 +73,13 @@ class PreemptibleCluster(Cluster):
             self._processes[name].terminate()
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._processes[name].wait(_NOTICE_S)
-        # A stopped process keeps its connections open, as a machine that has vanished does.
-        self._signal_node(name, signal.SIGSTOP)
-        self._lost_processes.append(self._processes.pop(name))
-        shutil.rmtree(self._get_scratch_directory(name), ignore_errors=True)
-        start_time = time.monotonic()
-        self._start_node(name)
+        with self._signal_lock:
+            # A stopped process keeps its connections open, as a machine that has vanished does.
+            self._signal_node(name, signal.SIGSTOP)
+            start_time = time.monotonic()
+            self._lost_processes.append(self._processes.pop(name))
+            shutil.rmtree(self._get_scratch_directory(name), ignore_errors=True)
+            self._start_node(name)
         known_ids = self._list_worker_ids()
         while self._list_worker_ids() <= known_ids:
             time.sleep(0.05)
@@ -82,3 +107,9 @@ class PreemptibleCluster(Cluster):
             self._processes[f"lost{index}"] = process
             self.sampler.root_pids[f"lost{index}"] = process.pid
         super()._kill_nodes()
+
+
+def _signal_processes(trees: list[list[psutil.Process]], signal_number: int) -> None:
+    for process in itertools.chain(*trees):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)

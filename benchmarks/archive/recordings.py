@@ -78,13 +78,13 @@ class SegmentLibrary:
 
     def read_checksums(self, recording: Recording) -> list[int]:
         """Return the CRC-32 of each sampled frame, as a plain PyAV loop gives it."""
-        paths = [self._get_path(recording.encoding, index) for index in range(SEGMENT_COUNT)]
+        paths = [self.get_path(recording.encoding, index) for index in range(SEGMENT_COUNT)]
         checksums = [json.loads(path.with_suffix(".json").read_text()) for path in paths]
         return [value for index in recording.list_segments() for value in checksums[index]]
 
     def write_recording(self, recording: Recording, path: Path) -> None:
         """Write an MP4 file. Those with an even `first_segment` have their index at the start."""
-        paths = (self._get_path(recording.encoding, index) for index in recording.list_segments())
+        paths = (self.get_path(recording.encoding, index) for index in recording.list_segments())
         list_path = path.with_suffix(".txt")
         list_path.write_text("".join(f"file '{path}'\n" for path in paths))
         _run_ffmpeg(
@@ -99,7 +99,7 @@ class SegmentLibrary:
         if recording.is_damaged:
             _damage_keyframe(path)
 
-    def _get_path(self, encoding: Encoding, index: int) -> Path:
+    def get_path(self, encoding: Encoding, index: int) -> Path:
         return self._directory / f"{encoding.name}-{index}.mp4"
 
     def _encode_segment(self, encoding: Encoding, index: int) -> None:
@@ -107,7 +107,7 @@ class SegmentLibrary:
         if footage := self._footage_paths:
             source = ["-stream_loop -1 -i", footage[index % len(footage)]]
         path, size = (
-            self._get_path(encoding, index),
+            self.get_path(encoding, index),
             f"{encoding.height * 16 // 9}:{encoding.height}",
         )
         _run_ffmpeg(
