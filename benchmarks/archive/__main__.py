@@ -3,11 +3,11 @@
 It needs `minio` and `ffmpeg` on PATH. The workers get the first cores of this process, and MinIO,
 the proxy and the samplers get the others. The last line of the output is one JSON object.
 
-    efficiency            bare decoding time of the valid inputs / paid time, without faults
+    efficiency            CPU time of bare decoders and models / paid time, without faults
     goodput               the same with faults; the boot of a replacement is not paid
     decoder_share         the user time of the decoders / paid time
     model_load            the share of the time for which each model sleeps; above 0.9 it limits
-    lost_s_per_input      the core-seconds beyond bare decoding
+    lost_s_per_input      the core-seconds beyond that CPU time
     lost_s_per_loss       the machine-seconds beyond the run without faults
     repeated_s_per_loss   the part of those that went into rows which were computed again
     max_repeated_s        the most core-seconds that one input repeated, over all losses
@@ -55,9 +55,10 @@ _MEMORY_MIB_PER_CORE = 2048
 _DIRTY_INPUT_FACTOR, _MACHINE_LIFETIME_S, _REPLACEMENT_S = 0.995, 6320, 96
 
 
-def compute_work(inputs: list[Recording], costs: BareCosts) -> np.ndarray:
-    """Return the core-seconds that a bare decoder needs for each valid input."""
-    return np.array([r.duration_s * costs[r.encoding] * (not r.is_damaged) for r in inputs])
+def compute_work(inputs: list[Recording], costs: BareCosts, row_cpu_s: float = 0) -> np.ndarray:
+    """Return the core-seconds that a bare decoder and the models need for each valid input."""
+    costs_s = [item.duration_s * (costs[item.encoding] + SAMPLE_FPS * row_cpu_s) for item in inputs]
+    return np.where([item.is_damaged for item in inputs], 0, costs_s)
 
 
 def count_rows(inputs: list[Recording]) -> int:
@@ -171,7 +172,7 @@ def main(
         preemptions |= {"preempted": Preemption(preempt, interval_s)} if preempt else {}
         for name, preemption in preemptions.items():
             run = run_job(job, directory / name, preemption, rng)
-            work_s = compute_work(inputs, bare.take_costs(decode))
+            work_s = compute_work(inputs, bare.take_costs(decode), run.model_cpu_s_per_row)
             figures = summarize_run(job, run, work_s)
             if preemption:
                 figures |= summarize_losses(job, run, work_s, efficiency)

@@ -5,7 +5,7 @@ import threading
 import time
 import zlib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -54,6 +54,7 @@ class Measurement:
     paid_core_s: float
     loss_count: int
     computed_row_counts: np.ndarray
+    model_cpu_s_per_row: float
     request_count: int
     response_bytes: int
     peak_mib: float
@@ -67,21 +68,31 @@ def compute_embeddings(checksums: list[int]) -> np.ndarray:
 
 
 class SleepingModel:
-    """Adds the column `name`. The first model also logs the input of each row."""
+    """Adds the column `name`, and logs its own CPU time. The first also logs each row's input."""
 
     def __init__(self, name: str, row_s: float, log_directory: str) -> None:
         self._name, self._row_s, self._log_directory = name, row_s, log_directory
 
     def __call__(self, batch: dict) -> dict:
         end_time = time.monotonic() + self._row_s * len(batch["frame"])
+        start_cpu_s = time.thread_time()
         embeddings = compute_embeddings(list(map(zlib.crc32, batch["frame"])))
         time.sleep(max(0.0, end_time - time.monotonic()))
         if self._name == MODEL_NAMES[0]:
-            with open(f"{self._log_directory}/{os.getpid()}.rows", "ab") as log:
-                log.write(np.asarray(batch["number"], np.int64).tobytes())
+            self._append_values("rows", batch["number"])
+        self._append_values("cpu", [time.thread_time() - start_cpu_s])
+        if self._name == MODEL_NAMES[0]:
             return {**batch, self._name: embeddings}
         names = ("number", "frame_index", MODEL_NAMES[0])
         return {name: batch[name] for name in names} | {self._name: embeddings}
+
+    def _append_values(self, suffix: str, values: Sequence[float]) -> None:
+        with open(f"{self._log_directory}/{os.getpid()}.{suffix}", "ab") as log:
+            log.write(np.asarray(values, np.float64).tobytes())
+
+
+def _read_values(directory: Path, suffix: str) -> np.ndarray:
+    return np.concatenate([np.fromfile(path) for path in directory.glob(f"*.{suffix}")])
 
 
 def run_job(
@@ -119,12 +130,13 @@ def run_job(
         for role, share in cluster.cpu_account.summarize_shares().items()
         if not role.startswith(("idle", "other", "stolen"))
     }
-    numbers = np.concatenate([np.fromfile(path, np.int64) for path in directory.glob("*.rows")])
+    numbers = _read_values(directory, "rows").astype(int)
     return Measurement(
         wall_s,
         (wall_s * len(job.workers) - sum(boots_s)) * job.workers[0].cpu_count,
         len(boots_s),
         np.bincount(numbers, minlength=len(job.inputs)),
+        _read_values(directory, "cpu").sum() / len(numbers),
         counter.request_count,
         counter.response_bytes,
         cluster.summarize_memory()["peak_mib"],
