@@ -7,6 +7,8 @@ from functools import cached_property
 from typing import Any
 
 import av
+import numpy as np
+from numpy.typing import NDArray
 
 from headrace.media.container.demuxing import demux_program, demux_stream
 from headrace.media.container.restarts import (
@@ -36,6 +38,10 @@ class StreamClock:
     def convert_timestamp(self, timestamp: int) -> float:
         """Return `timestamp` in seconds, and 0 for a time before the start of the file."""
         return _round_time(timestamp * self.tick_s + self._offset_s)
+
+    def estimate_times(self, timestamps: NDArray[np.int64]) -> NDArray[np.float64]:
+        """Return `convert_timestamp` of each, without its rounding to nanoseconds."""
+        return np.maximum(0.0, timestamps * self.tick_s + self._offset_s)
 
 
 class FrameClock(StreamClock):

@@ -75,9 +75,9 @@ class VideoDecoder(Decoder):
     # can then give wrong pixels or frame indexes without an error. Turn it on to take segments or
     # few frames from long remote files that each come from one encode. See journal/remote-mp4.md.
     trust_index: bool = False
-    # Each of these two takes about a quarter less CPU time for sampled H.264. They are off because
-    # they change the pixels and the selected frames. Turn them on where decoding is the limit, and
-    # the model tolerates that. See journal/fast-video.md.
+    # For H.264 at 1 frame/s, "fast" saves a sixth of the CPU time and keyframes up to two fifths.
+    # They are off because they change the pixels and the selected frames. Turn them on where
+    # decoding is the limit, and the model tolerates that. See journal/fast-video.md.
     quality: Quality = "exact"
     prefer_keyframes: bool = False
 

@@ -28,6 +28,7 @@ class FrameIndex:
         self.table = table
         self._is_complete = is_complete
         self._convert_timestamp, self._tick_s = clock.convert_timestamp, clock.tick_s
+        self._estimate_times = clock.estimate_times
         order = np.argsort(table.pts)
         # The index of each frame's packet.
         self._packet_indices = order[~table.is_discarded[order]]
@@ -80,11 +81,12 @@ class FrameIndex:
         """Return what `selection` takes from the frames."""
         # Whether a frame is the first of its interval depends on the earlier ones in the interval.
         start_s = selection.start_s - (2 / selection.fps if selection.fps else 0)
-        pts = self._pts.tolist()
+        is_keyframe = self.table.is_keyframe[self._packet_indices]
+        indices = selection.find_candidates(self._estimate_times(self._pts), is_keyframe)
+        pts = self._pts[indices].tolist()
         start = max(0, bisect.bisect_left(pts, start_s, key=self._convert_timestamp) - 1)
-        times_s = map(self._convert_timestamp, pts[start:])
-        keyframe_flags = self.table.is_keyframe[self._packet_indices[start:]].tolist()
-        frames = map(Frame, itertools.count(start), times_s, keyframe_flags)
+        indices, times_s = indices[start:], map(self._convert_timestamp, pts[start:])
+        frames = map(Frame, indices.tolist(), times_s, is_keyframe[indices].tolist())
         return selection.select_frames(frames, self._tick_s)
 
     def build_plan(self, selection: FrameSelection) -> DecodingPlan:

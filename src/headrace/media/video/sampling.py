@@ -80,8 +80,10 @@ class VideoSampler:
                     next_index = frame.frame_index + 1
                     yield frame
                 return
-        # Frames that were already yielded fix the spacing of `frame_count`.
-        if plan and next_index and self.selection.frame_count:
+        # Frames that were already yielded fix the spacing of `frame_count`. A preferred keyframe
+        # does not affect it, and only a full decode shows which frames are keyframes.
+        is_fixed = self.selection.frame_count and not self.selection.prefer_keyframes
+        if plan and next_index and is_fixed:
             frames = (frame for unit in plan.units for frame in unit.list_selected_frames())
             yield from self._decode_fully({frame.frame_index for frame in frames}, next_index)
         else:

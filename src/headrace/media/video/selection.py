@@ -7,6 +7,9 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 # Matroska and FLV round timestamps to milliseconds, which a copy in another format keeps.
 _MILLISECOND_S = 0.001
 # Times are rounded to nanoseconds.
@@ -32,6 +35,18 @@ class FrameSelection:
     start_s: float = -math.inf
     end_s: float = math.inf
     prefer_keyframes: bool = False
+
+    def find_candidates(
+        self, times_s: NDArray[np.float64], is_keyframe: NDArray[np.bool_]
+    ) -> NDArray[np.int64]:
+        """Return the indices of frames among which `select_frames` selects as it does among all."""
+        if self.fps is None:
+            return np.arange(len(times_s))
+        # `_undo_rounding` moves a time by less than this.
+        margin_s, fps = 2 * _MILLISECOND_S, float(self.fps)
+        previous_intervals = np.floor((np.r_[-np.inf, times_s[:-1]] - margin_s) * fps)
+        may_start_interval = previous_intervals != np.floor((times_s + margin_s) * fps)
+        return np.flatnonzero(may_start_interval | is_keyframe)
 
     def filter_frames(self, frames: Iterable[Frame], tick_s: float = 0) -> Iterator[Frame]:
         """Apply all options but `frame_count`. No frame after the segment is read but the first.
