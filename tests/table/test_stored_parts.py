@@ -174,6 +174,20 @@ def test_attempt_that_is_whole_within_the_interval_stores_nothing(factory, monke
     assert list_ranges(factory) == []
 
 
+def test_rows_above_the_byte_rate_are_stored_once_that_is_lifted(factory):
+    driver = PartDriver(factory)
+    scope = driver.writer.parts.scope
+    driver.writer.parts.scope = replace(scope, max_bytes_per_s=1.0)
+    driver.add_part(0, build_rows(bytes(MIB)))
+    assert driver.writer.collect() == []
+
+    driver.writer.parts.scope = scope
+    driver.add_part(1, build_rows(b""))
+
+    part = driver.wait_for_event(PartStored).part
+    assert (part.start, part.stop) == (0, 2)
+
+
 @pytest.mark.parametrize("damage", ["missing", "empty", "truncated", "flipped", "other part"])
 def test_unreadable_part_is_rejected_alone(factory, damage):
     store_parts(factory, {0: build_rows(0), 1: build_rows(1)})

@@ -1,5 +1,7 @@
 """Messages between a supervisor and its executors. Rows travel through the arena."""
 
+import math
+
 from msgspec import Struct
 from pyroaring import BitMap
 
@@ -134,6 +136,8 @@ class SetPartScope(_Message):
     observations: list[Observation]
     # The worker has passed its check.
     may_store: bool
+    # No part is stored while the writer gets the rows of split inputs faster.
+    max_bytes_per_s: float = math.inf
 
 
 class CloseBundle(_Message):

@@ -69,6 +69,7 @@ class _Download:
 @dataclass(slots=True)
 class _SplitAttempt:
     attempt: Attempt
+    start_s: float
     next_store_s: float
     # The markers of the parts that are not stored, by their index among the root's children.
     markers: dict[int, PartMarker] = field(default_factory=dict)
@@ -116,7 +117,7 @@ class PartCache:
 
     def add_marker(self, attempt: Attempt, path: SegmentPath, marker: PartMarker) -> None:
         if (state := self._attempts.get(attempt.attempt_id)) is None:
-            state = _SplitAttempt(attempt, time.monotonic() + STORE_INTERVAL_S)
+            state = _SplitAttempt(attempt, now_s := time.monotonic(), now_s + STORE_INTERVAL_S)
             self._attempts[attempt.attempt_id] = state
         if marker.first_child_index is not None:
             state.markers[path[0] // 2] = marker
@@ -207,11 +208,21 @@ class PartCache:
         )
         return RejectedParts(parts) if parts else None
 
+    def _exceeds_byte_rate(self, state: _SplitAttempt, assembly: Assembly) -> bool:
+        """`assembly` is that of `state`, which the reassembler lacks once it is whole."""
+        now_s, rate = time.monotonic(), 0.0
+        for attempt_id, other in self._attempts.items():
+            if rows := assembly if other is state else self._reassembler.get_assembly(attempt_id):
+                rate += rows.size_bytes / (STORE_INTERVAL_S + now_s - other.start_s)
+        return rate > self.scope.max_bytes_per_s
+
     def _store_parts(self, state: _SplitAttempt, assembly: Assembly) -> None:
+        if not self.scope.may_store or self._exceeds_byte_rate(state, assembly):
+            state.next_store_s = time.monotonic() + STORE_INTERVAL_S
+            return
         for indexes in _group_whole_parts(state.markers, assembly):
             self._uploads = {upload for upload in self._uploads if not upload.done()}
-            is_busy = self._spare_s <= 0 or len(self._uploads) >= _MAX_UPLOAD_COUNT
-            if is_busy or not self.scope.may_store:
+            if self._spare_s <= 0 or len(self._uploads) >= _MAX_UPLOAD_COUNT:
                 return
             start_s = time.monotonic()
             markers = [state.markers.pop(index) for index in indexes]

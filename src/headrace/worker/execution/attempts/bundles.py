@@ -87,7 +87,7 @@ class BundleTracker:
         flow.settle_listeners.append(self._discard_attempts)
         self.parts = PartRelay(context, flow)
         if pool is not None:
-            pool.prepare_writer = self.parts.update_writer
+            pool.prepare_writer = self._update_part_scope
             pool.dispatch_listener, pool.volatile_ids = self._record_segments, self.volatile_ids
 
     @property
@@ -256,6 +256,10 @@ class BundleTracker:
         self._closing_ids |= attempt_ids
         if self._close_requested_s == math.inf:
             self._close_requested_s, self._close_cpu_s = self._context.now_s, self._get_writer_cpu()
+
+    def _update_part_scope(self, executor_id: int) -> None:
+        expects_losses = self.max_age_s < math.inf or self._context.is_draining
+        self.parts.update_writer(executor_id, expects_losses=expects_losses)
 
     def _record_segments(self, segments: list[Segment]) -> None:
         self.volatile_ids.update([segment.attempt_id for segment in segments])

@@ -1,5 +1,7 @@
 """Relays stored parts between the local writer, the attempts and the coordinator."""
 
+import math
+
 from headrace.protocol.messages.control import CANARY_ROLES, ReportParts
 from headrace.protocol.messages.executor import SetPartScope
 from headrace.protocol.messages.observation import Observation, ObservationKey
@@ -9,6 +11,10 @@ from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
 
+# Storing takes about 4 ms of CPU time per MB, so this rate per core costs 1% of a job that loses no
+# worker. See journal/stored-parts.md.
+_MAX_BYTES_PER_CORE_S = 2.5e6
+
 
 class PartRelay:
     def __init__(self, context: RunContext, flow: Dataflow) -> None:
@@ -17,8 +23,8 @@ class PartRelay:
         self._is_used = any(stage.is_splittable for stage in context.stages)
         self._observations: dict[ObservationKey, Observation] = {}
         self._version = 0
-        # The writer's id, and what it knows of the observations and the admission.
-        self._sent_scope: tuple[int, int, bool] | None = None
+        # The writer's id, and what it knows of the observations, the admission and the losses.
+        self._sent_scope: tuple[int, int, bool, bool] | None = None
         # What the local writer has stored, by position, for as long as an attempt has that.
         self._local_parts: dict[int, list[PartId]] = {}
         # The inputs of which an attempt has failed to read a part.
@@ -30,13 +36,15 @@ class PartRelay:
             self._observations.update({item.key: item for item in observations})
             self._version += 1
 
-    def update_writer(self, executor_id: int) -> None:
+    def update_writer(self, executor_id: int, *, expects_losses: bool) -> None:
         """Call it before each task of the writer, whose rows depend on nothing later."""
-        context = self._context
-        scope = executor_id, self._version, context.admission.is_admitted
+        context, may_store = self._context, self._context.admission.is_admitted
+        scope = executor_id, self._version, may_store, expects_losses
         if self._is_used and scope != self._sent_scope:
             self._sent_scope = scope
-            message = SetPartScope(context.run_id, list(self._observations.values()), scope[-1])
+            rate = math.inf if expects_losses else _MAX_BYTES_PER_CORE_S * context.spec.cpu_count
+            observations = list(self._observations.values())
+            message = SetPartScope(context.run_id, observations, may_store, rate)
             context.emit(SendToExecutor(executor_id, message))
 
     def record_part(self, part: PartId) -> None:
