@@ -31,10 +31,11 @@ Real processes, one run each, with the six workers of a job on one core and a mo
 | The same with 2 GiB | 0.982 steady, and 0.94 | 134 entries after 630 s, and **137** after 750 s |
 | 133 hangs (8.5%), 200 s, 2 GiB, a later commit | 0.949 steady | All, and the job ended within 215 s |
 | 9 spinning calls (3.6%), 30 s, 2 workers on one core | 0.912 steady | All within 137 s |
+| 8 hangs (1.3%) in a model with a slot and a load of 5 s, 90 s, 4 workers of 1 GiB | 0.841 steady | All within 83 s |
 | Simulated: 140 hangs, 600 s, 1,700 MiB | 0.997 | All within 594 s |
 
 **The tail at 512 MiB misses one timeout and a minute.** Two attempts at each input keep 30 to 45 executors per worker stalled. Each is charged
-27.5 MiB, and about 10 fit. Only 7.5 MiB of that is private. Charging such pages by use, or suspending the executors in turn, would fit 17 to 28
+27.5 MiB, and about 10 fit (calculated). Only 7.5 MiB of that is private. Charging such pages by use, or suspending the executors in turn, would fit 17 to 28
 (calculated) and weaken the budget's bound, so neither is built. At 2 GiB, the simulator puts up to 54 on one worker, which is near that
 budget too; the cause of the six late entries was not traced. Spinning calls need their CPU time twice, whatever is scheduled.
 
