@@ -49,9 +49,12 @@ def run_hanging_inputs(worker_ids, start_times_s, work_end_s):
                 continue
             del calls[worker_id, position, group_id]
             if group_id is None:
-                cluster.report_failure(worker_id, position, **TIMEOUT)
+                # Only a retry knows its row.
+                row_key = None if start_s in start_times_s else 7
+                cluster.report_failure(worker_id, position, row_key=row_key, **TIMEOUT)
             else:
-                results = {position: Failure(worker_id=worker_id, success_age_s=0.0, **TIMEOUT)}
+                failure = Failure(worker_id=worker_id, success_age_s=0.0, row_key=7, **TIMEOUT)
+                results = {position: failure}
                 cluster.send_message(worker_id, control.ReportCanaries(RUN_ID, group_id, results))
         cluster.advance_time(2, step_s=2)
     return cluster
@@ -118,10 +121,11 @@ def test_entry_is_retryable_only_if_an_outage_could_explain_it(error_type, is_re
     assert cluster.table.errors[7].is_retryable == is_retryable
 
 
-def resubmit_with_entry():
+def resubmit_with_entry(retry_errors=True):
     cluster = resubmit_after_outputs(999)
     cluster.table.errors[999] = build_error(999)
-    cluster.resubmit_job(retry_errors=True)
+    cluster.due_errors.add(999)
+    cluster.resubmit_job(retry_errors=retry_errors)
     return cluster
 
 
@@ -143,3 +147,12 @@ def test_outage_delays_a_retry_and_never_fails_its_job(end_s, expected_positions
 
     assert_entries(cluster, expected_positions)
     assert cluster.time_s < OUTAGE_TIMEOUT_S + 60
+
+
+def test_job_does_not_wait_out_an_outage_for_a_retry_that_nobody_asked_for():
+    cluster = resubmit_with_entry(retry_errors=False)
+
+    run_job(lambda *_: "ConnectionError", cluster=cluster)
+
+    assert list(cluster.table.job_errors) == [999]
+    assert cluster.time_s < 60

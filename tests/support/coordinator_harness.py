@@ -78,6 +78,7 @@ class CoordinatorHarness:
     def __init__(self, input_count):
         self.input_count = input_count
         self.is_audited = True
+        self.due_errors = BitMap()
         self.needs_replay = False
         # Each `CompareOutputs` so far, and what all of them find.
         self.comparisons, self.differences = [], {}
@@ -270,6 +271,7 @@ class CoordinatorHarness:
             epoch=1,
             outputs=self.table.outputs.copy(),
             errors=BitMap(self.table.errors),
+            due_errors=self.due_errors,
             is_audited=self.is_audited,
             needs_replay=self.needs_replay,
             elapsed_s=self.job_elapsed_s,

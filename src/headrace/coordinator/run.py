@@ -118,6 +118,7 @@ class Run:
             history=job.history,
             stages=spec.stages,
             earlier_errors=snapshot.errors,
+            retries_errors=spec.retry_errors,
             accepts_all_errors=spec.max_error_rate == 1,
             start_s=time_s,
         )

@@ -239,8 +239,10 @@ class StageEvidence:
         elif is_rare and failure.kind == "error":
             min_count = _RARE_ERROR_COUNT
         row_keys = [i.failure.row_key for i in counted if i.failure.error_type == error_type]
+        # The row of a first timeout is unknown, and may be any of the others.
+        known_keys = [key for key in row_keys if key is not None] or [0]
         # A long input meets random faults that short canaries miss, each time at another row.
-        if other_row_count := len(set(row_keys)) - 1:
+        if other_row_count := len(set(known_keys)) - 1:
             self.transient_counts |= Counter([error_type])
             if len(counted) > (_MAX_SLOW_FAILURE_COUNT if is_slow else MAX_FAILURE_COUNT):
                 return True
@@ -248,7 +250,7 @@ class StageEvidence:
             refusal_count = self._refusal_counts[error_type]
             min_count += _TRANSIENT_FACTOR * max(transient_count, refusal_count, other_row_count)
         # If many inputs have failed and none has recovered, their rows need no comparison.
-        return row_keys.count(failure.row_key) >= min_count and (
+        return row_keys.count(known_keys[-1]) + row_keys.count(None) >= min_count and (
             not (is_rare or transient_count) or _has_invalid_row(counted, duration_s)
         )
 

@@ -144,7 +144,9 @@ class PolicyContext:
     canaries: CanaryLeases
     hosts: StageHosts
     history: EventHistory
+    # The inputs with the entry of an earlier job, and whether the user has asked to retry them.
     earlier_errors: BitMap
+    retries_errors: bool
     # `max_error_rate=1` asks for entries even if a stage has never succeeded.
     accepts_all_errors: bool
     start_s: float

@@ -229,6 +229,8 @@ class StageRounds:
         is_overdue = is_overdue and not self._is_probing
         # An input that has the entry of an earlier job loses nothing by getting it again.
         has_only_retries = self.inputs.held <= context.earlier_errors
+        if has_only_retries and not context.retries_errors:
+            is_overdue |= time_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
         if not (is_overdue or are_probes_exhausted):
             return self._fault
         if not has_only_retries and (not context.accepts_all_errors or not self._failed_probes):
@@ -534,7 +536,7 @@ class StageRounds:
             if (
                 is_stage_up
                 and failure.is_executor_healthy
-                and failure.row_key is not None
+                and (failure.row_key is not None or failure.kind == "timeout")
                 and is_worker_up
                 and not self.breaker.is_failing_canaries(failure.worker_id)
                 and not record.split_running_rows(failure)
