@@ -93,6 +93,21 @@ def test_job_whose_sample_is_always_lost_fails_and_commits_nothing(cluster):
     assert "lost their worker" in cluster.get_status().message
 
 
+def test_sample_that_was_lost_twice_is_compared_by_its_first_rows(cluster):
+    cluster.report_bundle("a", [2, 3, 4, 5])
+    row_limits = []
+
+    for result in ("lost", "lost", OutputFiles(None, ())):
+        [worker_id] = [key for key, requests in cluster.canaries.items() if requests]
+        [request] = cluster.canaries.pop(worker_id)
+        row_limits.append(request.options.max_row_count)
+        results = dict.fromkeys(request.positions, result)
+        cluster.send_message(worker_id, control.ReportCanaries(RUN_ID, request.group_id, results))
+
+    assert row_limits == [None, None, 16]
+    assert (cluster.get_status().state, cluster.table.committed_count) == ("succeeded", 4)
+
+
 def test_sample_that_one_worker_never_finishes_goes_to_another(cluster):
     cluster.report_bundle("a", [2, 3, 4, 5])
     [idle_id] = [key for key in "ab" if not cluster.canaries.get(key)]
