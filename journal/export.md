@@ -72,7 +72,32 @@ Processes would import a script's `__main__` again, and a local cluster takes ab
 
 On 16 idle cores, 10 GB took 8 s as on four: 0.46 of a bare copy for Iceberg (2.95 to 5.84 s) and 0.74 for Parquet (6.1 to 11.5 s). Lance did not finish within the run's limit. In memory, 5 GB took 2.5 s against 0.3 s, so the disk is not the cause.
 Three quarters of the samples that hold the GIL are in the reads of `check_page_checksums`. The guess was their allocations, but one reused buffer changed nothing (2.1 to 2.5 s against 1.9 to 2.3 s for 4 GB).
-Not tried: one read for many pages, and processes.
+The cause was the number of GIL releases: with many threads, each costs tens of microseconds of serial time.
+
+| Checking 4.1 GB in memory, 19,000 pages, on a loaded machine | 4 threads | 16 threads |
+|---|---|---|
+| Two reads and one CRC per page | 0.92–1.03 s | 1.60–1.84 s |
+| One read per 4 MiB, one CRC per page | 0.79–0.81 s | 1.29–1.36 s |
+| One read and one CRC per 4 MiB (chosen) | 0.83–0.84 s | 0.61–0.65 s |
+| The first row in 16 forked processes | | 0.27–0.48 s |
+
+| Converting 3 GB to Lance in memory, 16 loaded cores | Time |
+|---|---|
+| 32 threads | 4.4–5.0 s |
+| Without the casts that change nothing | 3.2–3.8 s |
+| And 8 threads; 4 threads | 2.1–2.5 s; 3.0–3.1 s |
+| And 32 threads, of which 8 convert at once (chosen) | 1.9 s |
+| 16 spawned processes, whose imports double the CPU time | 3.9–4.4 s |
+
+| 10 GB on disk, 16 idle cores, three alternating runs | Before | After |
+|---|---|---|
+| Iceberg, of a bare copy's speed | 0.66, 0.73, 0.82 | 0.87, 1.19, 0.90 |
+| Parquet, whose bare copy is the first write after the table's, and slow | 1.23, 1.89, 1.36 | 1.19, 1.96, 3.01 |
+| Lance, with bare copies of 5 to 19 s | 0.73, 0.47, 0.87 | 1.08, 1.05, 0.64 |
+| Lance's first export, six runs | 11.7–15.7 s | 7.9–14.0 s |
+
+One changed file takes 0.25 to 1.3 s, which is 2 to 10% of the first export on 16 cores, against a target of 5%. One core converts a file and then syncs it, so that share grows as the first export
+gets faster. Splitting a file among threads was not tried.
 
 ## Measurements of 10 GB
 
