@@ -91,6 +91,16 @@ def test_status_names_the_fault_while_the_last_worker_is_excluded():
     assert "worker a is excluded for another 30 s: the disk is full" in status.message
 
 
+@pytest.mark.parametrize(("has_worked", "expected_state"), [(False, "failed"), (True, "running")])
+def test_fault_before_the_first_output_fails_the_job_unless_its_stage_has_worked(
+    has_worked, expected_state
+):
+    cluster = start_cluster(100, "a")
+    cluster.send_message("a", control.ReportFault(RUN_ID, "no space", 3, has_worked=has_worked))
+
+    assert cluster.get_status().state == expected_state
+
+
 def test_permanent_fault_of_the_last_worker_fails_the_job_at_once():
     cluster = start_working_job("a")
     cluster.send_message("a", control.ReportFault(RUN_ID, "wrong row count", MODEL_INDEX, True))

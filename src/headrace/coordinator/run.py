@@ -572,6 +572,8 @@ class Run:
 
     def _handle_fault(self, spec: WorkerSpec, report: control.ReportFault, time_s: float) -> None:
         index = len(self._spec.stages) - 1 if report.stage_index is None else report.stage_index
+        if report.has_worked:
+            self._job.exclusions.working_indexes.add(index)
         may_be_outage = index in self._job.exclusions.working_indexes and not report.is_permanent
         self._exclude_worker(spec, report.message, time_s, index, is_expected=may_be_outage)
         self._unserved.record_fault(spec, may_be_outage=may_be_outage)

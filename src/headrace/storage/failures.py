@@ -4,6 +4,7 @@ A `StorageError` that is neither `StoreUnavailableError` nor `StoreAccessError` 
 the one object that it names.
 """
 
+import errno
 import logging
 import math
 import random
@@ -70,6 +71,11 @@ class StoreAccessError(StorageError):
 
 class StoreFullError(StoreAccessError):
     """The disk, quota or bucket has no space, which another program may free at any time."""
+
+
+def build_access_error(error: OSError, message: str) -> StoreAccessError:
+    is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return StoreFullError(message) if is_full else StoreAccessError(message)
 
 
 def is_transient_status(status: int) -> bool:

@@ -31,6 +31,7 @@ from headrace.libc import PR_SET_NAME, set_process_option
 from headrace.memory.pages import release_library_pages
 from headrace.protocol.messages.executor import ExecutorFault, Ready
 from headrace.sources.webdataset import use_range_cache
+from headrace.storage.failures import StoreFullError
 from headrace.storage.store import set_input_mounts
 from headrace.storage.uri import is_object_store
 
@@ -88,7 +89,12 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         is_missing_file = isinstance(error, FileNotFoundError)
         may_be_outage = context.network.may_be_outage(error) and not is_missing_file
         is_permanent = isinstance(error, StageContractError)
-        fault = ExecutorFault(sanitize_text(message), may_be_outage, is_permanent=is_permanent)
+        fault = ExecutorFault(
+            sanitize_text(message),
+            may_be_outage,
+            is_permanent=is_permanent,
+            is_disk_full=isinstance(error, StoreFullError),
+        )
         context.channel.send(fault)
         # The supervisor ends this process, so that the exit cannot overtake the message.
         while True:

@@ -232,6 +232,8 @@ class ReportFault(RunMessage):
     stage_index: int | None = None
     # The cause is the pipeline or the worker's configuration, so the job awaits no recovery.
     is_permanent: bool = False
+    # The stage has worked until its disk became full, although it may have had no output yet.
+    has_worked: bool = False
 
 
 class AnnounceDrain(RunMessage):

@@ -289,6 +289,7 @@ class ExecutorFault(_Message):
     is_crash: bool = False
     # A stage has broken its contract, so another executor would not help.
     is_permanent: bool = False
+    is_disk_full: bool = False
 
 
 class ReplaceExecutor(_Message):

@@ -13,9 +13,8 @@ from headrace.errors import StorageError
 from headrace.storage.failures import (
     ObjectExistsError,
     ObjectNotFoundError,
-    StoreAccessError,
-    StoreFullError,
     StoreUnavailableError,
+    build_access_error,
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo, ObjectWriter
@@ -252,10 +251,8 @@ def translate_os_error(error: OSError, path: str | Path, *, is_write: bool = Fal
     message = f"cannot {action}: {error.strerror}"
     if error.errno in _TRANSIENT_ERRNOS:
         return StoreUnavailableError(message)
-    if error.errno in (errno.ENOSPC, errno.EDQUOT):
-        return StoreFullError(message)
     if is_write or error.errno in _MACHINE_ERRNOS:
-        return StoreAccessError(message)
+        return build_access_error(error, message)
     if error.errno in (errno.ENOENT, errno.ENOTDIR):
         return ObjectNotFoundError(message)
     return StorageError(message)

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from headrace.protocol.messages.outcome import DataFile
-from headrace.storage.failures import StoreAccessError, retry_while_unavailable
+from headrace.storage.failures import build_access_error, retry_while_unavailable
 from headrace.storage.store import Store
 from headrace.table.writing.dense_pages import DenseColumn
 from headrace.table.writing.half_precision import MAX_DICTIONARY_LENGTH, find_half_precision_columns
@@ -41,7 +41,7 @@ def translate_disk_errors(path: Path | str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise StoreAccessError(f"cannot write output to {path}: {error}") from error
+        raise build_access_error(error, f"cannot write output to {path}: {error}") from error
 
 
 def open_parquet_writer(

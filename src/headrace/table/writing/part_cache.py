@@ -22,7 +22,11 @@ from headrace.batch.sequence import SegmentPath
 from headrace.errors import StorageError
 from headrace.protocol.messages.executor import PartsRejected, PartStored, SetPartScope
 from headrace.protocol.messages.parts import PartId, PartMarker, RejectedParts
-from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, retry_while_unavailable
+from headrace.storage.failures import (
+    ObjectNotFoundError,
+    build_access_error,
+    retry_while_unavailable,
+)
 from headrace.storage.threads import SmallStackPool
 from headrace.table.commit.job_marker import MarkerCheck
 from headrace.table.delta.table_store import TableStore
@@ -279,7 +283,9 @@ class PartCache:
             logger.warning("cannot use the stored part %s: %s", path, error)
             raise
         except OSError as error:  # The disk is at fault, and another worker can use the part.
-            self._events.put_failure(StoreAccessError(f"cannot write {file_path}: {error}"))
+            self._events.put_failure(
+                build_access_error(error, f"cannot write {file_path}: {error}")
+            )
             raise
 
     def _reserve_space(self, file_path: Path, size_bytes: int) -> None:

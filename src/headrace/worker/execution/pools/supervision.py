@@ -489,7 +489,8 @@ class Supervision:
         pool.next_start_s = self._context.now_s + _RESTART_DELAY_S * pool.fault_count
         # Fetch and write have already retried whatever a retry can cure.
         if pool.fault_count >= _MAX_FAULT_COUNT or not (pool.runs_user_code or fault.is_crash):
-            self._context.report_fault(message, pool.stage_index, is_permanent=False)
+            has_worked = fault.is_disk_full and pool.counters.batch_count > 0
+            self._context.report_fault(message, pool.stage_index, has_worked=has_worked)
 
     def _remove_from_pool(
         self, executor: ExecutorState, exit_status: ExecutorStatus | None = None
