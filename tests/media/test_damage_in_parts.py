@@ -1,0 +1,65 @@
+"""Differential test: the parts of a changed file give the error or the frames of a full decode."""
+
+import random
+
+import pytest
+
+from headrace.errors import MediaError
+from headrace.media.video import VideoDecoder
+from headrace.storage.reader import open_version
+from tests.media.test_sampling import ENCODINGS, build_motion
+from tests.support.media_files import encode_video
+from tests.support.media_parts import StoredObject, build_parts, decode_parts
+
+
+def change_bytes(data, generator):
+    offset, size_bytes = generator.randrange(len(data)), generator.choice([1, 4, 50, 1000])
+    head, tail = data[:offset], data[offset + size_bytes :]
+    size_bytes = len(data) - len(head) - len(tail)
+    return generator.choice(
+        [
+            head + bytes(size_bytes) + tail,
+            head + generator.randbytes(size_bytes) + tail,
+            head + generator.randbytes(size_bytes) + tail,
+            head + tail,
+            head,
+            data + data,
+        ]
+    )
+
+
+def list_labels(decode):
+    """Return None for a damaged file. Undetected damage leaves pixels of earlier frames."""
+    try:
+        return [(row["frame_index"], row["timestamp_s"]) for row in decode()]
+    except MediaError:
+        return None
+
+
+@pytest.mark.parametrize("seeds", [range(10), pytest.param(range(10, 100), marks=pytest.mark.slow)])
+@pytest.mark.parametrize("container_format", ["mp4", "matroska"])
+@pytest.mark.parametrize("name", ["h264-pyramid", "h264-open", "hevc-closed", "vp9", "mpeg2"])
+def test_parts_have_the_outcome_of_a_full_decode(name, container_format, seeds):
+    codec, options, _ = ENCODINGS[name]
+    options = {key: value.format(gop=10) for key, value in options.items()}
+    original = encode_video(
+        build_motion(40, random.Random(0)),
+        container_format=container_format,
+        codec=codec,
+        codec_attributes={"options": options},
+    )
+    decoder, differences = VideoDecoder(size=(8, 8)), []
+    for seed in seeds:
+        data = change_bytes(original, random.Random(seed))
+        row = {"data": open_version(StoredObject(data))}
+        select_cuts = list if seed % 2 else lambda _: []
+
+        labels = list_labels(
+            lambda: decode_parts(decoder, row, build_parts(decoder, row, select_cuts))  # noqa: B023
+        )
+
+        if labels != (expected_labels := list_labels(lambda: decoder({"data": data}))):  # noqa: B023
+            differences.append(
+                (seed, labels and len(labels), expected_labels and len(expected_labels))
+            )
+    assert not differences
