@@ -16,7 +16,7 @@ from headrace.media.validation.bitstream import HeaderParser
 from headrace.media.video import VideoDecoder
 from headrace.storage import reader
 from headrace.storage.reader import open_version
-from tests.support.media_files import build_noise, encode_video, join_videos
+from tests.support.media_files import build_noise, copy_packets, encode_video, join_videos
 from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
 HEIGHT, WIDTH = 96, 128
@@ -278,6 +278,29 @@ def test_some_part_finds_a_parameter_set_that_occurs_once(is_keyframe):
         parts = [split.build_part(0, cut), split.build_part(cut, len(split.costs_s))]
         with pytest.raises(SplitMismatchError, match="parameter sets"):
             [list(decoder(part)) for part in parts]
+
+
+def test_parts_do_not_apply_the_orientation_of_a_hidden_frame():
+    # A display orientation message that flips horizontally.
+    message = b"\0\0\0\7\6\x2f\3\x40\0\x09\x80"
+
+    def add_messages(packets):
+        for index, packet in enumerate(packets):
+            copy = av.Packet(message * (index in (0, 10)) + bytes(packet))
+            copy.pts = copy.dts = (index - 3) * packet.duration
+            copy.duration, copy.time_base = packet.duration, packet.time_base
+            copy.is_keyframe = packet.is_keyframe
+            yield copy
+
+    data = copy_packets(
+        encode_recording(parameters="bframes=0", frame_count=40), "mp4", add_messages
+    )
+    decoder, row = VideoDecoder(), {"data": open_version(StoredObject(data))}
+
+    rows = decode_parts(decoder, row, build_parts(decoder, row))
+
+    assert len(rows) == 37
+    np.testing.assert_equal(rows, list(decoder({"data": data})))
 
 
 def encode_with_one_changed_set(is_keyframe):

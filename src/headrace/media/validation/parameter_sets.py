@@ -31,9 +31,11 @@ class ParameterTracker:
         if packet.has_sidedata("new_extradata"):
             record = bytes(packet.get_sidedata("new_extradata"))
             self.has_independent_keyframes &= record == self._codec_record
-        return self.inspect_data(memoryview(packet), packet.is_keyframe)
+        return self.inspect_data(memoryview(packet), packet.is_keyframe, packet.is_discard)
 
-    def inspect_data(self, data: PacketData, is_keyframe: bool) -> PacketHeaders:
+    def inspect_data(
+        self, data: PacketData, is_keyframe: bool, is_discarded: bool
+    ) -> PacketHeaders:
         """Record the next packet, which starts with `data`."""
         headers = self._parser.parse_headers(data)
         # Every plan decodes the first packet, whose sets replace those of the codec record.
@@ -43,6 +45,8 @@ class ParameterTracker:
         elif units:
             self.has_independent_keyframes &= all(unit in self._codec_record for unit in units)
         self.has_independent_keyframes &= headers.orientations in ([], first_headers.orientations)
+        # An orientation takes effect only with its frame, which an edit list may hide.
+        self.has_independent_keyframes &= not (is_discarded and headers.orientations)
         for set_id, unit in headers.picture_parameters.items():
             if unit not in first_headers.picture_parameters.get(set_id, self._codec_record):
                 self._changed_ids.add(set_id)

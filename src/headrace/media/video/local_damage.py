@@ -37,7 +37,8 @@ def check_damage(source: OpenStream, plan: DecodingPlan, last_pts: int) -> None:
     with preserve_offset(source.file):
         keyframe = read_at(source.file, int(table.offsets[start]), int(table.sizes[start]))
         parameters = ParameterTracker(decoder)
-        order_count = parameters.parse_order_count(parameters.inspect_data(keyframe, True))
+        headers = parameters.inspect_data(keyframe, is_keyframe=True, is_discarded=False)
+        order_count = parameters.parse_order_count(headers)
         if not order_count or order_count.is_open:
             raise PlanMismatchError(f"packet {start} is no IDR picture")
         inspect_packets(source.file, decoder, plan._replace(inspected_range=range(start + 1)))

@@ -94,7 +94,8 @@ def _inspect_ranges(
     parameters = ParameterTracker(decoder)
     previous: tuple[OrderCount, int] | None = None
     for index, data in zip(map(int, indices), iterate_ranges(file, ranges), strict=True):
-        headers = parameters.inspect_data(data, is_keyframe := bool(table.is_keyframe[index]))
+        is_keyframe, is_discarded = bool(table.is_keyframe[index]), bool(table.is_discarded[index])
+        headers = parameters.inspect_data(data, is_keyframe, is_discarded)
         if not parameters.has_independent_keyframes:
             raise PlanMismatchError("a keyframe depends on earlier parameter sets")
         if is_keyframe and is_inspected[index] and (count := parameters.parse_order_count(headers)):
