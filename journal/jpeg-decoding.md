@@ -1,0 +1,58 @@
+# Decoding JPEG in one pass
+
+## Problem
+
+On JPEG, Headrace ran at 0.26 to 0.40 of a `DataLoader` with OpenCV. `verify_scans` entropy-decoded each file before Pillow decoded it again: 18% of the time for small files, and 25 to 29% for photos. Pillow's resize has no SIMD, and took 34%.
+
+## One pass
+
+`simplejpeg` in strict mode decodes and raises at libjpeg's first warning. Without a warning, `verify_scans` would have found nothing, and the pixels equal Pillow's. With one, the earlier path decides.
+Pillow still parses the header, so EXIF, ICC profiles and its limits apply as before. That costs about a tenth of a small file's time.
+
+Of 12,000 randomly damaged files of 18 encodings, the old and the new decoder refused the same 7,421, also with `quality="fast"`. The others had equal pixels, and differed by at most one level when scaled.
+Four more had made the old decoder raise `IndexError` for their EXIF orientation, which is now ignored.
+
+## The scaler
+
+CPU time of the scaling alone to 224 × 224, in three runs on a busy machine. The difference is the largest from Pillow.
+
+| Scaler | 256 to 512 px, µs | 12 MP, ms | Difference | |
+|---|---|---|---|---|
+| Pillow, from an array | 1,230–1,711 | 42–47 | 0 | |
+| `cykooz.resizer` | 321–359 | 14–16 | 1 | It has no wheel for Python 3.15 |
+| FFmpeg | 783–924 | 23–26 | 10 | |
+| OpenCV | 167–184 | 0.6 | 85; 152 | It does not antialias, and its wheels conflict with those of users |
+| Matrix products, both passes on interleaved channels | 652–1,035 | 33–35 | 1 | Two thirds of the second pass multiply zeros |
+| **Matrix products, transposed by the first** | 659–697 | 33–40 | 1 | Chosen. These figures have cached weights |
+| For comparison, libjpeg's decoding | 756–989 | 55–58 | | |
+
+- Plain float32 would round differently in each BLAS kernel, and a worker with another CPU could fail its check. Weights of 16 and 15 bits with half levels between the passes keep every sum exact.
+- Whole levels between the passes measured a difference of 1 too, but allow 2. With half levels, the bound of 1 holds up to a reduction of 20. Pillow scales the rest, and images whose colors are converted afterwards.
+- OpenBLAS may map its buffer of 32 MiB in each decoder, which then counts against the budget.
+- Building the weights takes a tenth of the time where nearly every image has another size.
+
+## `quality="fast"`
+
+libjpeg reduces by 2, 4 or 8 in the DCT domain, and leaves at least 1.5 pixels per output pixel. An earlier spike measured 38 to 46 ms and 3 levels for a photo at twice the size, and 33 to 38 ms and 10 levels at the size itself, where small images were off by 145.
+The factor 1.5 gives a photo of 12 MP the reduction by 8, and leaves small images exact. On seven such photos the error was at most 10 levels, and 47.8 dB in the worst. It [has no bound](bugs/media-pixels.md), so it is off by default.
+
+| CPU time per image, three runs | 256 to 512 px, ms | 12 MP with EXIF and ICC segments, ms |
+|---|---|---|
+| Before | 3.4–4.0 | 162–212 |
+| Default | 1.8–2.8 | 142–151 |
+| `"fast"` | the same | 51–59 |
+| Plain Pillow | 2.3–3.3 | 140–162 |
+| OpenCV, with a reduction by 8 for photos | 1.3–1.4 | 49–56 |
+
+## Whole jobs
+
+Rows/s on 3 cores of a busy machine with a sleeping model, in three alternating runs. "Before" also lacks the [growing manifest](growing-manifest.md).
+
+| Workload | Before | Now | `DataLoader` with OpenCV | With Pillow |
+|---|---|---|---|---|
+| WebDataset, local | 601, 611, 688 | 824, 878, 872 | 1,625, 1,657, 1,754 | 833, 857, 985 |
+| WebDataset, MinIO at 20 ms | 390, 361, 388 | 885, 878, 853 | 1,383, 1,560, 1,387 | 744, 890, 660 |
+| 12 MP photos | 9.8, 9.2, 7.7 | 14.6, 12.7, 15.8; with `"fast"` 31.2, 26.9, 30.9 | 35.6, 32.0, 34.1 | 12.9, 9.2, 16.9 |
+
+The targets were 1.1 of the OpenCV loader on local shards, and 1.0 on MinIO and for photos with `"fast"`. They are **missed**, at 0.51, 0.62 and 0.88.
+The decoder has 85% of a shard job's CPU time. In a profile of it, libjpeg takes 37%, scaling 46%, and the header and metadata 13%. That loader's whole decode costs little more than libjpeg's part, so a scaler that antialiases cannot lead it by 1.1: a spike with `cykooz.resizer` reached 0.91.
