@@ -5,10 +5,11 @@ import itertools
 import math
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
 
 # Matroska and FLV round timestamps to milliseconds, which a copy in another format keeps.
 _MILLISECOND_S = 0.001
@@ -37,9 +38,11 @@ class FrameSelection:
     prefer_keyframes: bool = False
 
     def find_candidates(
-        self, times_s: NDArray[np.float64], is_keyframe: NDArray[np.bool_]
-    ) -> NDArray[np.int64]:
+        self, times_s: "NDArray[np.float64]", is_keyframe: "NDArray[np.bool_]"
+    ) -> "NDArray[np.int64]":
         """Return the indices of frames among which `select_frames` selects as it does among all."""
+        import numpy as np  # A client that only builds a pipeline does not need it.
+
         if self.fps is None:
             return np.arange(len(times_s))
         # `_undo_rounding` moves a time by less than this.
