@@ -172,11 +172,11 @@ def upload_recordings(
 
 
 def _damage_keyframe(path: Path) -> None:
-    """Zero the end of the keyframe in the middle of the file."""
+    """Zero the end of the first frame of the middle segment. A selection could skip another."""
     with av.open(path) as container:
-        entries = container.streams.video[0].index_entries
-        ranges = [(entry.pos, entry.size) for entry in entries if entry.is_keyframe]
-    offset, size_bytes = ranges[len(ranges) // 2]
+        entries, frame_count = container.streams.video[0].index_entries, SEGMENT_S * FRAME_RATE
+        entry = entries[len(entries) // frame_count // 2 * frame_count]
+        offset, size_bytes = entry.pos, entry.size
     damage_bytes = min(_DAMAGE_BYTES, size_bytes // 2)
     with path.open("r+b") as file:
         file.seek(offset + size_bytes - damage_bytes)
