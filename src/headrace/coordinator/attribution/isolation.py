@@ -1,7 +1,7 @@
 """The last steps of the escalation: suspects run in groups, and then alone on a drained worker."""
 
 import math
-from collections import deque
+from itertools import islice
 
 from pyroaring import BitMap
 
@@ -19,8 +19,6 @@ class SuspectLeases:
         self.killed = BitMap()
         self._context = context
         self._deaths = deaths
-        self._queued_groups: deque[BitMap] = deque()
-        self._queued = BitMap()
         # By worker id: the suspects that it runs. A suspended worker runs one, and nothing else.
         self._leased: dict[str, BitMap] = {}
         self._suspended_ids: dict[str, None] = {}
@@ -37,7 +35,6 @@ class SuspectLeases:
         if suspects != leases.exclusive:
             cleared = leases.exclusive - suspects
             leases.set_exclusive(suspects)
-            self._queued -= cleared
             leases.requeue_positions(leases.select_unleased(cleared))
 
     def lease_suspects(self, worker_id: str, time_s: float) -> None:
@@ -138,20 +135,14 @@ class SuspectLeases:
         context.scheduler.expedite_inputs(worker_id, BitMap([position]), "urgent", options)
 
     def _lease_group(self, worker_id: str, time_s: float) -> None:
-        context, deaths = self._context, self._deaths
-        grouped = context.leases.select_unleased(
-            deaths.suspects - deaths.isolated - deaths.delayed - self.killed
-        )
-        ungrouped = grouped - self._queued
-        group_size = max(SMALL_GROUP_SIZE, math.ceil(len(ungrouped) / _SPLIT_FACTOR))
-        for start in range(0, len(ungrouped), group_size):
-            self._queued_groups.append(ungrouped[start : start + group_size])
-        self._queued |= ungrouped
-        while self._queued_groups and worker_id not in self._leased:
-            group = self._queued_groups.popleft() & self._queued
-            self._queued -= group
-            if group := group & grouped:
-                self._leased[worker_id] = group
-                for position in group:
-                    context.records[position].lease_s = time_s
-                context.scheduler.expedite_inputs(worker_id, group)
+        """Lease a part of the suspects that were last lost together."""
+        context, deaths, records = self._context, self._deaths, self._context.records
+        grouped = deaths.suspects - deaths.isolated - deaths.delayed - self.killed
+        if grouped := context.leases.select_unleased(grouped):
+            loss = records[grouped.min()].losses[-1]
+            members = (key for key in grouped if records[key].losses[-1].death is loss.death)
+            size = max(SMALL_GROUP_SIZE, math.ceil(loss.group_size / _SPLIT_FACTOR))
+            self._leased[worker_id] = group = BitMap(islice(members, size))
+            for position in group:
+                records[position].lease_s = time_s
+            context.scheduler.expedite_inputs(worker_id, group)

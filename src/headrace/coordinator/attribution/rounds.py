@@ -8,6 +8,7 @@ worker runs in a healthy executor. See journal/failure-policy.md.
 import math
 from collections import Counter, deque
 from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -74,8 +75,7 @@ class StageRounds:
         self._unchecked: deque[tuple[int, int, Failure, float]] = deque()
         # Whether an input has failed at another row than before since the latest check.
         self._has_moved = False
-        # Of the latest failed input: the lease holder, and the worker that ran the stage.
-        self._last_holder_id = self._last_host_id = ""
+        self._last_holder_id = ""
         # The workers on which inputs have failed since their latest check.
         self._unchecked_ids: set[str] = set()
         self._suspended_ids: list[str] = []
@@ -171,7 +171,7 @@ class StageRounds:
         elif failure.is_executor_healthy:
             self._refused.add(position)
         self._last_failure_s = time_s
-        self._last_holder_id, self._last_host_id = holder_id, failure.worker_id
+        self._last_holder_id = holder_id
         self._unchecked_ids.add(failure.worker_id)
         self._error_types.add(failure.error_type)
         self._unchecked.append((self._check_count, position, failure, time_s))
@@ -326,36 +326,32 @@ class StageRounds:
         return not leases.available or time_s >= self._last_check_s + interval_s
 
     def _start_checks(self, time_s: float) -> None:
-        """Run canaries where the latest input has failed or, after they have failed, elsewhere."""
-        canaries, is_open = self._context.canaries, self.breaker.state == "open"
-        worker_id: str | None = self._last_host_id
-        failure = self.last_failure
-        has_worked = failure.success_age_s is not None and failure.success_age_s < _RECENT_SUCCESS_S
-        if failure.kind == "crash" and self.spec.resources and has_worked and self._unchecked:
-            # That worker is loading its model again.
-            latest = BitMap([self._unchecked[-1][1]]) & self.inputs.held
-            worker_id = self._select_worker(latest, "")
-        elif is_open or not (worker_id and self._may_check_host(worker_id)):
-            worker_id = self._select_worker(BitMap(), "" if is_open else self._last_holder_id)
-        if is_open and worker_id is not None:
-            worker_id = self._select_host(worker_id)
-        if worker_id is None or worker_id in self._check_times_s:
+        """Check the worker of the latest failure, or another while the circuit is open."""
+        context, breaker, failure = self._context, self.breaker, self.last_failure
+        is_open, age_s = breaker.state == "open", failure.success_age_s
+        is_loading = (
+            failure.kind == "crash"
+            and self.spec.resources
+            and age_s is not None
+            and age_s < _RECENT_SUCCESS_S
+        )
+        worker_ids, holder_ids = [failure.worker_id], context.scheduler.list_retry_candidates()
+        if is_open or is_loading or not self._may_check_host(failure.worker_id):
+            worker_ids = [*holder_ids, *context.hosts.membership.workers_by_stage[self._index]]
+            worker_ids.sort(
+                key=lambda k: (breaker.get_failed_check_time(k), k == failure.worker_id)
+            )
+        holder_ids = [key for key in holder_ids if key not in self._check_times_s]
+        if not (main_id := next(chain(filter(self._may_check_host, worker_ids), holder_ids), "")):
             return
-        self._start_check(worker_id, time_s)
         # Several workers may be faulty, and one success elsewhere is evidence against them all.
-        if is_open and canaries.outputs:
-            worker_ids, self._unchecked_ids = sorted(self._unchecked_ids), set()
-            for worker_id in filter(self._may_check_host, worker_ids):
-                # Without a success since its last failed check, another would only use up a quota.
-                if self.breaker.get_failed_check_time(worker_id) < self.breaker.success_time_s:
-                    self._start_check(worker_id, time_s)
-
-    def _select_host(self, preferred_id: str) -> str:
-        """Return the stage's worker whose failed check is oldest. It may hold no leases."""
-        worker_ids = (preferred_id, *self._context.hosts.membership.workers_by_stage[self._index])
-        ranked_ids = sorted(worker_ids, key=self.breaker.get_failed_check_time)
-        ranked_ids.sort(key=self.breaker.is_failing_canaries)
-        return next(filter(self._may_check_host, ranked_ids), preferred_id)
+        other_ids = breaker.failed_checks.keys() | (self._unchecked_ids if is_open else set())
+        self._start_check(main_id, time_s)
+        for worker_id in sorted(other_ids - {main_id}) if context.canaries.outputs else ():
+            # Without a success since its last failed check, another would only use up a quota.
+            is_due = breaker.get_failed_check_time(worker_id) < breaker.success_time_s
+            if is_due and self._may_check_host(worker_id):
+                self._start_check(worker_id, time_s)
 
     def _may_check_host(self, worker_id: str) -> bool:
         """Return whether canaries can be routed to the stage on this worker now."""
@@ -460,10 +456,6 @@ class StageRounds:
             self._start_probe(holder_id, time_s)
         elif state != "open":
             self._start_round(self.inputs.select_round(), time_s, "" if canary_state else holder_id)
-        # A faulty worker may get no more inputs, whose failures would start its next check.
-        for suspect_id in breaker.list_suspect_workers() if canary_state == "closed" else ():
-            if suspect_id != worker_id and self._may_check_host(suspect_id):
-                self._start_check(suspect_id, time_s)
 
     def _move_share_if_due(self, time_s: float) -> None:
         """Under `max_concurrency`, a stage that seems down may only be broken on its one worker."""
@@ -487,7 +479,7 @@ class StageRounds:
         }
         if not (refusals or has_passed):
             if "lost" not in results:  # No canary may ever reach the stage again.
-                self.breaker.forget_failed_canaries(worker_id)
+                self.breaker.failed_checks.pop(worker_id, None)
             return None
         error_types = {failure.error_type for failure in refusals.values()}
         # An outage counts once, however long it lasts.
@@ -496,14 +488,14 @@ class StageRounds:
         self._failed_probes.clear()
         for failure in refusals.values():
             self._record_evidence(failure, time_s)
-            if not has_passed and self.breaker.record_failed_canary(failure, time_s):
+            if not has_passed and self.breaker.record_failed_check(failure.worker_id, time_s):
                 self._context.worker_faults[failure.worker_id] = (
                     f"inputs failed in stage {failure.stage!r} and succeeded on other workers: "
                     f"{failure.format_error()}"
                 )
         if has_passed:
             self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
-            self.breaker.record_passed_canary(worker_id, time_s)
+            self.breaker.record_passed_check(worker_id, time_s)
         return "closed" if not refusals else "half_open" if has_passed else "open"
 
     def _has_reached(self, result: CanaryResult) -> bool:
@@ -538,7 +530,7 @@ class StageRounds:
                 and failure.is_executor_healthy
                 and (failure.row_key is not None or failure.kind == "timeout")
                 and is_worker_up
-                and not self.breaker.is_failing_canaries(failure.worker_id)
+                and failure.worker_id not in self.breaker.failed_checks
                 and not record.split_running_rows(failure)
             ):
                 inputs.count_failure(record, CountedFailure(failure, time_s - call_s, time_s))
@@ -577,20 +569,16 @@ class StageRounds:
             self._suspended_ids.append(worker_id)
             scheduler.suspend_worker(worker_id, "failures")
 
-    def _select_worker(self, positions: BitMap, preferred_id: str) -> str | None:
-        """Return a worker on which the stage works, and the first of `positions` has not failed."""
-        scheduler, first = self._context.scheduler, positions[:1]
-        if scheduler.accepts_inputs(preferred_id) and preferred_id not in self._check_times_s:
-            return preferred_id
-        holder_ids = self._context.leases.find_holders(first)
-        failed_ids = self._context.records[first.min()].failed_ids if first else ()
+    def _select_worker(self, position: int) -> str | None:
+        """Return a worker on which the stage works, and on which the input has failed least."""
+        holder_ids = self._context.leases.find_holders(BitMap([position]))
         return min(
-            scheduler.list_retry_candidates(),
+            self._context.scheduler.list_retry_candidates(),
             key=lambda worker_id: (
                 worker_id in self._check_times_s,
                 worker_id in holder_ids,
                 self.breaker.get_failed_check_time(worker_id),
-                failed_ids.count(worker_id),
+                self._context.records[position].failed_ids.count(worker_id),
             ),
             default=None,
         )
@@ -615,9 +603,8 @@ class StageRounds:
         if sample := self._select_sample():
             self._context.scheduler.retry_inputs(worker_id, sample, "urgent")
 
-    def _start_round(self, positions: BitMap, time_s: float, preferred_id: str = "") -> None:
-        def select_worker(position: int) -> str | None:
-            return self._select_worker(BitMap([position]), "")
-
-        if positions and (worker_id := self._select_worker(positions, preferred_id)):
-            self._escalation.start_round(self.inputs, positions, worker_id, select_worker, time_s)
+    def _start_round(self, positions: BitMap, time_s: float, worker_id: str | None = None) -> None:
+        if positions and (worker_id := worker_id or self._select_worker(positions.min())):
+            self._escalation.start_round(
+                self.inputs, positions, worker_id, self._select_worker, time_s
+            )
