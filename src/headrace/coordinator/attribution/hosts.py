@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from itertools import chain, islice, takewhile
+from itertools import islice, takewhile
 
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
@@ -123,16 +123,6 @@ class StageHosts:
             and worker_id not in self._scheduler.isolating_ids
             and worker_id not in self.membership.candidate_ids
         )
-
-    def find_other_hosts(self, worker_id: str, stage_count: int) -> dict[int, str]:
-        """Return another worker for each of the first `stage_count` stages that has one."""
-        preferred_ids, host_ids = self._scheduler.list_retry_candidates(), {}
-        for index in range(stage_count):
-            for key in chain(preferred_ids, self.membership.workers_by_stage[index]):
-                if key != worker_id and self.can_host(key, index):
-                    host_ids[index] = key
-                    break
-        return host_ids
 
     def plan_route(
         self, host_ids: dict[int, str], main_id: str

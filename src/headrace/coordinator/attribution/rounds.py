@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
-from headrace.coordinator.attribution.canaries import CanarySearch, ResultHandler
+from headrace.coordinator.attribution.canaries import CanarySearch
 from headrace.coordinator.attribution.escalation import Escalation
 from headrace.coordinator.attribution.evidence import StageEvidence
 from headrace.coordinator.attribution.records import CountedFailure, FailureRecord, PolicyContext
@@ -59,13 +59,12 @@ class StageRounds:
         self._search = CanarySearch(context.canaries)
         # Whether an input without output rows may have ended before the stage.
         self._may_be_skipped = any(s.kind in ("filter", "flat_map") for s in context.stages[:index])
-        # Whether canaries end after the stage, so that they wait for no model. A fetched file is
-        # read only by later stages, and an ordered stage gets all rows of each attempt.
-        self._ends_canaries = not (
-            self._may_be_skipped
-            or self.spec.kind == "fetch"
-            or any(stage.is_ordered for stage in context.stages[index + 1 :])
+        # Canaries end after the stage if they can, so that they wait for no model. A fetched file
+        # is read only by later stages, and an ordered stage gets all rows of each attempt.
+        needs_later = self.spec.kind == "fetch" or any(
+            s.is_ordered for s in context.stages[index + 1 :]
         )
+        self._last_index = None if self._may_be_skipped or needs_later else index
         # Whether the stage has worked in this run, and some input has been committed.
         self._is_proven = False
         # From when the probes are exhausted until a commit: the inputs that need no canary.
@@ -363,15 +362,17 @@ class StageRounds:
         )
 
     def _start_check(self, worker_id: str, time_s: float) -> None:
-        """Run canaries on a worker. One that holds no leases gets their rows from another."""
-        canaries, hosts = self._context.canaries, self._context.hosts
-        holder_id, options = worker_id, None
+        """Run canaries on a worker, by the route on which a failed input has reached it."""
+        context, holder_id, options = self._context, worker_id, AttemptOptions()
         if self._may_check_host(worker_id):
-            (holder_id, *_), options = hosts.plan_route({}, worker_id)
-        if self._ends_canaries:
-            options = replace(options or AttemptOptions(), last_stage_index=self._index)
-        if timeout_s := self.inputs.get_quota_timeout(time_s):
-            options = replace(options or AttemptOptions(), retry_timeout_s=timeout_s)
+            has_route = worker_id == self.last_failure.worker_id != self._last_holder_id
+            if has_route and self._index and context.scheduler.accepts_inputs(self._last_holder_id):
+                holder_id = self._last_holder_id
+                options = context.hosts.build_options({self._index: worker_id})
+            else:
+                (holder_id, *_), options = context.hosts.plan_route({}, worker_id)
+        timeout_s = self.inputs.get_quota_timeout(time_s)
+        options = replace(options, retry_timeout_s=timeout_s, last_stage_index=self._last_index)
         self._unchecked_ids.discard(worker_id)
         finish_check = partial(self._finish_check, worker_id, holder_id, self._check_count)
         self._check_count += 1
@@ -379,39 +380,9 @@ class StageRounds:
         # One canary shows that an outage has ended, and more would use up a quota.
         count = 1 if self.breaker.state == "open" or timeout_s else _CANARY_COUNT
         if self._runs_canaries and (positions := self._search.select_canaries(count)):
-            handle_results = partial(self._reroute_canaries, worker_id, finish_check)
-            canaries.lease_canaries(holder_id, positions, handle_results, options=options)
+            context.canaries.lease_canaries(holder_id, positions, finish_check, options=options)
         else:
             finish_check({}, time_s)
-
-    def _reroute_canaries(
-        self,
-        worker_id: str,
-        finish_check: ResultHandler,
-        results: dict[int, CanaryResult],
-        time_s: float,
-    ) -> None:
-        """Finish a check. If an earlier stage failed on its worker, first run that elsewhere."""
-        hosts, names = self._context.hosts, [s.name for s in self._context.stages[: self._index]]
-        failed = BitMap(
-            position
-            for position, result in results.items()
-            if isinstance(result, Failure)
-            and result.worker_id == worker_id
-            and result.stage in names
-        )
-        if (
-            failed
-            and not any(map(self._has_reached, results.values()))
-            and hosts.can_host(worker_id, self._index)
-            and (host_ids := hosts.find_other_hosts(worker_id, self._index))
-        ):
-            holder_ids, options = hosts.plan_route(host_ids, worker_id)
-            if holder_ids:
-                canaries = self._context.canaries
-                canaries.lease_canaries(holder_ids[0], failed, finish_check, options=options)
-                return
-        finish_check(results, time_s)
 
     def _finish_check(
         self,
@@ -427,7 +398,8 @@ class StageRounds:
             return
         for position, result in results.items():
             if result != "lost":
-                self._search.record_result(position, has_reached=self._has_reached(result))
+                has_reached = self._has_passed(result) or self._is_refusal(result)
+                self._search.record_result(position, has_reached=has_reached)
         canary_state = self._evaluate_canaries(worker_id, list(results.values()), time_s)
         if canary_state is None and self._has_moved and self.last_failure.may_be_outage:
             # A row that has both passed and failed shows random refusals, as a canary would.
@@ -497,9 +469,6 @@ class StageRounds:
             self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
             self.breaker.record_passed_check(worker_id, time_s)
         return "closed" if not refusals else "half_open" if has_passed else "open"
-
-    def _has_reached(self, result: CanaryResult) -> bool:
-        return self._has_passed(result) or self._is_refusal(result)
 
     def _has_passed(self, result: CanaryResult) -> bool:
         if isinstance(result, Failure):
