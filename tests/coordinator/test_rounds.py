@@ -538,20 +538,32 @@ def test_job_fails_at_once_if_the_worker_that_was_expected_back_has_the_fault_to
 
 
 def test_canaries_bypass_an_earlier_stage_that_is_broken_on_the_checked_worker():
-    cluster = start_cluster(10, ["broken", "healthy"])
+    cluster = start_cluster(3, ["broken"])
+    cluster.connect_worker("healthy", stage_names=["fetch", "decode", "write"])
     cluster.passes_canaries = False
-    cluster.report_bundle("broken", cluster.request_lease("broken", 2))
-    position, *_ = cluster.request_lease("broken", 1)
-    cluster.report_failure("broken", position, stage="embed", success_age_s=0.0)
-    [request] = cluster.canaries.pop("broken")
-    failure = Failure(stage="decode", error_type="ValueError", message="", worker_id="broken")
+    cluster.report_bundle("healthy", cluster.request_lease("healthy", 2))
+    refusal = Failure(stage="decode", error_type="ValueError", message="", worker_id="broken")
 
-    results = dict.fromkeys(request.positions, failure)
-    cluster.send_message("broken", control.ReportCanaries(RUN_ID, request.group_id, results))
+    while not cluster.get_status().has_ended:
+        assert cluster.time_s < 10
+        cluster.request_lease("healthy", 1)
+        for holder_id, stage in [("healthy", "embed"), ("broken", "decode")]:
+            for position in cluster.held[holder_id].copy():
+                cluster.report_failure(
+                    holder_id, position, stage=stage, worker_id="broken", success_age_s=None
+                )
+            for request in cluster.canaries.pop(holder_id, []):
+                hosts = request.options.hosts
+                decoder_id = hosts[1].worker_id if 1 in hosts else holder_id
+                results = dict.fromkeys(
+                    request.positions, refusal if decoder_id == "broken" else "done"
+                )
+                cluster.send_message(
+                    holder_id, control.ReportCanaries(RUN_ID, request.group_id, results)
+                )
+        cluster.advance_time(0.1)
 
-    [request] = cluster.canaries.pop("healthy")
-    host_ids = {index: peer.worker_id for index, peer in request.options.hosts.items()}
-    assert host_ids == {0: "healthy", 1: "healthy", 2: "broken"}
+    assert [entry.stage for entry in cluster.table.errors.values()] == ["embed"]
 
 
 @pytest.mark.parametrize("success_age_s", [None, 0.0], ids=["all_rows", "some_rows"])
