@@ -1,6 +1,7 @@
 """What an executor observes about a failure. No exception is classified by its name or text."""
 
 import contextlib
+import functools
 import math
 import os
 import sys
@@ -20,6 +21,13 @@ _NETWORK_EVENTS = ("socket.connect", "socket.getaddrinfo", "socket.sendto")
 # The sockets of a child cannot be observed. Libraries also start children while they load, so these
 # count only after the stages have been constructed.
 _PROCESS_EVENTS = ("os.posix_spawn", "os.system", "subprocess.Popen")
+# uvloop implements these methods in C, which raises no audit event.
+_LOOP_METHODS = (
+    "create_connection",
+    "create_datagram_endpoint",
+    "subprocess_exec",
+    "subprocess_shell",
+)
 _SOCKET_SCAN_INTERVAL_S = 1.0
 _SAMPLE_SIZE = 256
 _MAX_TRACKED_ATTEMPT_COUNT = 4096
@@ -60,6 +68,16 @@ class NetworkObserver:
                 self._record_use()
 
         sys.addaudithook(observe_event)
+
+    def observe_loop(self, loop: object) -> None:
+        """See the connections and children of an event loop too."""
+
+        def call_method(method: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+            self._record_use()
+            return method(*args, **kwargs)
+
+        for name in _LOOP_METHODS:
+            setattr(loop, name, functools.partial(call_method, getattr(loop, name)))
 
     def observe_children(self) -> None:
         self._events.update(_PROCESS_EVENTS)

@@ -195,6 +195,7 @@ class AsyncRunner:
         _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
         self._loop = uvloop.new_event_loop()
+        context.network.observe_loop(self._loop)
         asyncio.set_event_loop(self._loop)
         context.status.begin_step(0)
         self._function = self._loop.run_until_complete(self._construct_stage())
