@@ -80,7 +80,9 @@ class Speculator:
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, *, is_ending: bool) -> None:
         total = sum([report.counters.output_rows for report in heartbeat.stages], 0.0)
-        total += sum([heartbeat.stages[index].counters.busy_s for index in self._user_indexes])
+        # A copy of a call that waits for a service would only take its share of a quota.
+        counters = [heartbeat.stages[index].counters for index in self._user_indexes]
+        total += sum([item.busy_s + item.backoff_s for item in counters])
         if (worker := self._workers.get(worker_id)) is None:
             return
         worker.heartbeat, worker.heartbeat_s = heartbeat, self._now_s
