@@ -9,11 +9,13 @@ import signal
 import subprocess
 import sys
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
 import pytest
 
+from headrace.executor.process import launcher
 from headrace.executor.process.launcher import LaunchError
 from headrace.units import MIB
 from tests.support.gate_executor import start_daemon
@@ -166,6 +168,21 @@ def test_dead_fork_server_is_restarted(supervisor, executor):
     assert supervisor.call_function(replacement, os.getppid) != server_pid
     assert supervisor.run(executor.wait()) == -signal.SIGKILL
     supervisor.wait_until(lambda: has_exited(daemon_pid))
+
+
+def test_executors_of_a_dead_fork_server_share_one_search_for_orphans(supervisor, monkeypatch):
+    find_processes = Mock(wraps=launcher.find_processes_with_variable)
+    monkeypatch.setattr(launcher, "find_processes_with_variable", find_processes)
+
+    for server_count in (1, 2):
+        executors = [supervisor.start_executor() for _ in range(3)]
+        daemon_pids = [supervisor.call_function(item, start_daemon, MIB) for item in executors]
+
+        os.kill(supervisor.call_function(executors[0], os.getppid), signal.SIGKILL)
+
+        assert [supervisor.run(item.wait()) for item in executors] == [-signal.SIGKILL] * 3
+        supervisor.wait_until(lambda pids=daemon_pids: all(map(has_exited, pids)))
+        assert find_processes.call_count == server_count
 
 
 def test_closed_fork_server_kills_executors_and_refuses_starts(supervisor, executor):

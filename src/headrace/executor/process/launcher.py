@@ -11,6 +11,8 @@ import subprocess
 import sys
 import threading
 import uuid
+from collections.abc import Callable
+from functools import cache, partial
 
 from headrace.errors import HeadraceError
 from headrace.executor.process.fork_server import EXIT_PACKET, SHUTDOWN_SIGNALS, START_PACKET
@@ -61,11 +63,11 @@ class ExecutorProcess(ProcessTree):
         monitor: MemoryMonitor,
         channel: socket.socket,
         status: socket.socket,
-        server_id: str,
+        kill_orphans: Callable[[], None],
     ) -> None:
         super().__init__(pid, listener, monitor)
         self.channel = channel
-        self._server_id = server_id
+        self._kill_orphans = kill_orphans
         self._exit_task = asyncio.create_task(self._receive_exit_code(status))
         self._exit_task.add_done_callback(lambda _: status.close())
         if listener is None:
@@ -83,9 +85,7 @@ class ExecutorProcess(ProcessTree):
         if packet:
             return int(EXIT_PACKET.unpack(packet)[0])
         # The fork server died, so the kernel has killed the executor but not its descendants.
-        for pid in find_processes_with_variable(_SERVER_ID_VARIABLE, self._server_id):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+        self._kill_orphans()
         while self.has_live_processes():
             self.kill()
             await asyncio.sleep(0.01)
@@ -172,7 +172,9 @@ class ForkServer:
 
     def _spawn_server(self) -> None:
         self._is_ready = False
-        self._server_id = uuid.uuid4().hex
+        server_id = uuid.uuid4().hex
+        # It reads the environment of every process on the machine, so all executors share one call.
+        self._kill_orphans = cache(partial(_kill_server_descendants, server_id))
         self._control, remote_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
         fds = (remote_control.fileno(), self._arena_fd)
         enforcement = "gate" if self.is_gated else "poll"
@@ -184,7 +186,7 @@ class ForkServer:
             self._server = subprocess.Popen(
                 [sys.executable, "-P", "-m", "headrace.executor.process.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
-                env=DEFAULT_ENVIRONMENT | os.environ | {_SERVER_ID_VARIABLE: self._server_id},
+                env=DEFAULT_ENVIRONMENT | os.environ | {_SERVER_ID_VARIABLE: server_id},
                 pass_fds=fds,
             )
         finally:
@@ -228,7 +230,13 @@ class ForkServer:
             cleanup.pop_all()
         (pid,) = START_PACKET.unpack(packet)
         listener = GateListener(fds[0]) if self.is_gated else None
-        return ExecutorProcess(pid, listener, self._monitor, channel, status, self._server_id)
+        return ExecutorProcess(pid, listener, self._monitor, channel, status, self._kill_orphans)
+
+
+def _kill_server_descendants(server_id: str) -> None:
+    for pid in find_processes_with_variable(_SERVER_ID_VARIABLE, server_id):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
 
 
 def _is_disconnected(sock: socket.socket) -> bool:
