@@ -41,6 +41,29 @@ def test_batch_that_the_stage_keeps_is_not_overwritten(create_view):
     assert (np.asarray(view) == 1).all()
 
 
+def test_partial_batches_reuse_the_buffer_of_a_full_one():
+    pool = BufferPool()
+    pool.full_row_count = 64
+    address = stack_frames(pool, 1, row_count=64).ctypes.data
+
+    for row_count in (8, 24, 64):
+        frames = stack_frames(pool, row_count, row_count)
+        assert (frames.ctypes.data, len(frames)) == (address, row_count)
+        assert (frames == row_count).all()
+        del frames
+
+
+@pytest.mark.parametrize(("full_row_count", "row_count"), [(12, 12), (64, 7)])
+def test_lower_limit_or_few_rows_release_the_buffer_of_a_full_batch(full_row_count, row_count):
+    pool = BufferPool()
+    stack_frames(pool, 1, row_count=64)
+
+    pool.full_row_count = full_row_count
+    stack_frames(pool, 1, row_count)
+
+    assert pool.count_bytes() == 0
+
+
 def test_smaller_batches_release_the_large_buffer():
     pool = BufferPool()
     stack_frames(pool, 1, row_count=64)

@@ -28,8 +28,10 @@ from headrace.protocol.messages.executor import MAX_OVERLAP_SHARE, BatchFailed, 
 # A model runs Python at the start of a call and native code later. The second thread waits for
 # this share of a call before it competes for the GIL.
 _GIL_DELAY_SHARE = 0.25
-# An executor that gets no task for this long may be waiting for the memory of its batch buffers.
-_BUFFER_RETENTION_S = 0.02
+# An idle executor keeps its batch buffers for this long. See journal/batch-memory.md.
+_BUFFER_RETENTION_S = 1.0
+# The same after a `TrimHeap`, because its next task may be waiting for their memory.
+_TRIMMED_BUFFER_RETENTION_S = 0.02
 
 
 @dataclass(slots=True, eq=False)
@@ -57,6 +59,8 @@ class BatchRunner:
         self._tasks: deque[_OpenTask] = deque()
         # The running call and the next one.
         self._calls: deque[tuple[_OpenTask, Call]] = deque()
+        self._has_trimmed_buffers = False
+        context.trim_listeners.insert(0, self._trim_buffers)
 
     def serve_forever(self) -> NoReturn:
         threading.Thread(target=self._feed_caller, name="batch-feeder", daemon=True).start()
@@ -75,10 +79,17 @@ class BatchRunner:
         except BaseException as error:
             self._caller.calls.put(error)
 
+    def _trim_buffers(self) -> None:
+        """Release the buffers, and from now on keep only those that the next batch fills."""
+        self._has_trimmed_buffers, self._caller.buffers.full_row_count = True, 0
+        self._caller.buffers.release_buffers()
+
     def _wait_for_event(self) -> None:
         buffers = self._caller.buffers
         has_unused_buffers = not self._calls and buffers.count_bytes()
-        if has_unused_buffers and not self._context.wait_for_message(_BUFFER_RETENTION_S):
+        is_trimmed = self._has_trimmed_buffers
+        retention_s = _TRIMMED_BUFFER_RETENTION_S if is_trimmed else _BUFFER_RETENTION_S
+        if has_unused_buffers and not self._context.wait_for_message(retention_s):
             buffers.release_buffers()
         message = self._context.receive_message(self._caller.result_fd)
         if message is None:
@@ -110,6 +121,7 @@ class BatchRunner:
         context = self._context
         context.begin_task(task)
         self._caller.order_probe.is_enabled = not task.skips_order_probe
+        self._caller.buffers.full_row_count = 0 if self._has_trimmed_buffers else task.batch_rows
         if not self._calls and len(task.segments) == 1:
             context.status.set_input(task.segments[0].attempt_id)
         ragged_columns = context.config.stages[0].ragged_columns

@@ -23,6 +23,8 @@ class BufferPool:
     def __init__(self) -> None:
         self._buffers: deque[np.ndarray] = deque(maxlen=_MAX_BUFFER_COUNT)
         self._lock = threading.Lock()
+        # The rows of a full batch. A partial batch does not discard the buffers of a full one.
+        self.full_row_count = 0
 
     def count_bytes(self) -> int:
         with self._lock:
@@ -44,17 +46,21 @@ class BufferPool:
     ) -> np.ndarray | None:
         """Return an uninitialized array, or None if one of this size is not worth reusing."""
         size_bytes = math.prod(shape) * dtype.itemsize
-        if size_bytes < _MIN_REUSED_BYTES or dtype.kind not in "biufc":
+        full_bytes = max(size_bytes, self.full_row_count * math.prod(shape[1:]) * dtype.itemsize)
+        if full_bytes < _MIN_REUSED_BYTES or dtype.kind not in "biufc":
             return None
-        return self._allocate_bytes(size_bytes, headroom_factor).view(dtype).reshape(shape)
+        buffer = self._allocate_bytes(size_bytes, full_bytes, headroom_factor)
+        return buffer.view(dtype).reshape(shape)
 
-    def _allocate_bytes(self, size_bytes: int, headroom_factor: float) -> np.ndarray:
+    def _allocate_bytes(
+        self, size_bytes: int, full_bytes: int, headroom_factor: float
+    ) -> np.ndarray:
         with self._lock:
             buffers = self._buffers
             # The deque and `getrefcount` each hold one reference, and so does every view.
             unused = [i for i in range(len(buffers)) if sys.getrefcount(buffers[i]) == 2]
             for index in unused:
-                if size_bytes <= len(buffers[index]) < 2 * size_bytes:
+                if size_bytes <= len(buffers[index]) < 2 * full_bytes:
                     return buffers[index][:size_bytes]
             for index in reversed(unused):
                 del buffers[index]
