@@ -163,3 +163,26 @@ def test_batches_of_a_fast_device_outgrow_those_of_a_cpu_model(has_slots, wait_s
     plan = plan_stages(model=replace(model, task_s_per_row=50e-6), bounds=bounds)
 
     assert plan.stages[1].batch_rows == expected_rows
+
+
+def plan_device_batch(decode_s, **bound_changes):
+    """Return the batch size of a device that takes 3 ms per call and 50 µs per row of 150 kB."""
+    decoder = replace(DECODER, row_rate=100.0, cpu_s_per_row=decode_s, task_s_per_row=decode_s)
+    model = replace(
+        MODEL, cpu_s_per_row=10e-6, wait_s_per_row=40e-6, task_s_per_row=50e-6, call_s=0.003
+    )
+    bounds = replace(BATCHED, has_slots=True, max_executors=1, **bound_changes)
+    return plan_stages(decoder, model, bounds).stages[1].batch_rows
+
+
+@pytest.mark.parametrize(
+    ("decode_s", "expected_rows"),
+    [(0.003, 384), (0.0011, 768), (0.0001, 4096)],
+    ids=["slow decoder", "slightly slower decoder", "fast decoder"],
+)
+def test_large_batch_is_only_as_large_as_the_throughput_needs(decode_s, expected_rows):
+    assert plan_device_batch(decode_s) == expected_rows
+
+
+def test_batch_size_holds_for_a_device_that_waits_for_rows():
+    assert plan_device_batch(0.003, max_batch_rows=1000, has_batch_size=True) == 1000

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from headrace.units import MIB
 from headrace.worker.planning.batches import MAX_BATCH_ROWS, round_batch_size
 from headrace.worker.planning.profile import StageBounds, StageProfile
-from headrace.worker.planning.stage_model import StageModel
+from headrace.worker.planning.stage_model import MAX_DEVICE_BATCH_BYTES, StageModel
 
 # Profiles are this uncertain. A smaller gain changes no plan, and growth leaves this much memory.
 _NOISE_SHARE = 0.02
@@ -19,6 +19,8 @@ _NOISE_SHARE = 0.02
 _THREAD_UTILIZATION = 0.8
 # A batch that takes less memory than this keeps its size, however short memory is.
 _MIN_HALVED_BYTES = 2 * MIB
+# A large batch shrinks only while its stage stays this much faster than the slowest one.
+_MIN_CAPACITY_FACTOR = 1.25
 # Calls in flight before a latency is known.
 INITIAL_CALL_COUNT = 4
 
@@ -47,7 +49,7 @@ class StagePlan:
     thread_count: int = 1
     call_count: int = INITIAL_CALL_COUNT
     batch_rows: int = MAX_BATCH_ROWS
-    # What `batch_rows` would be with unlimited memory.
+    # What `batch_rows` would be if memory were free.
     best_batch_rows: int = 0
     queue_bytes: float = math.inf
     # How many of its fused stages an executor runs, if not all.
@@ -85,9 +87,7 @@ class _Allocation:
         self._models, self.counts, self.batches = models, list(min_counts), batches
         used_bytes = sum(map(StageModel.compute_memory, models, min_counts, batches))
         self.free_bytes = limits.memory_bytes - used_bytes
-        max_counts = [model.max_executors for model in models]
-        cpu_capacity = limits.core_count / sum(map(StageModel.compute_cpu_load, models, batches))
-        target = min(cpu_capacity, *map(StageModel.compute_capacity, models, max_counts, batches))
+        target = _compute_max_throughput(models, batches, limits)
         loads = map(StageModel.compute_load, models, batches)
         needed_counts = [math.ceil(0.999 * target * load) for load in loads]
         # The stage that limits the throughput because its next executor does not fit.
@@ -129,7 +129,7 @@ def compute_plan(
         _select_batch_size(model, limits, previous.best_batch_rows)
         for model, previous in zip(models, current.stages, strict=True)
     ]
-    allocation = _divide_memory(models, batches, limits)
+    allocation = _divide_memory(models, _shrink_batches(models, batches, limits), limits)
     cpu_loads = list(map(StageModel.compute_cpu_load, models, allocation.batches))
     capacities = [
         model.compute_capacity(count, rows) * model.compute_thread_speedup()
@@ -179,6 +179,38 @@ def _select_batch_size(model: StageModel, limits: WorkerLimits, previous_rows: i
     if rows < max_rows and 0.9 * previous_rows < rows < 1.75 * previous_rows:
         return min(previous_rows, max_rows)
     return round_batch_size(rows, max_rows)
+
+
+def _shrink_batches(
+    models: list[StageModel], batches: list[int], limits: WorkerLimits
+) -> list[int]:
+    """Reduce each batch above `MAX_DEVICE_BATCH_BYTES` as far as that costs no throughput.
+
+    See journal/batch-memory.md.
+    """
+    for index, model in enumerate(models):
+        preferred_rows = MAX_DEVICE_BATCH_BYTES / max(1.0, model.profile.input_bytes_per_row)
+        if batches[index] <= preferred_rows or model.bounds.has_batch_size:
+            continue
+        throughput = _compute_max_throughput(models, batches, limits)
+        while batches[index] > max(1, preferred_rows):
+            rows = round_batch_size(batches[index] - 1, batches[index])
+            smaller = [*batches[:index], rows, *batches[index + 1 :]]
+            capacity = model.compute_capacity(model.max_executors, rows)
+            loss_share = 1 - _compute_max_throughput(models, smaller, limits) / throughput
+            if capacity < _MIN_CAPACITY_FACTOR * throughput or loss_share > _NOISE_SHARE:
+                break
+            batches = smaller
+    return batches
+
+
+def _compute_max_throughput(
+    models: list[StageModel], batches: list[int], limits: WorkerLimits
+) -> float:
+    """Return the throughput with `batches` and unlimited memory."""
+    max_counts = [model.max_executors for model in models]
+    cpu_capacity = limits.core_count / sum(map(StageModel.compute_cpu_load, models, batches))
+    return min(cpu_capacity, *map(StageModel.compute_capacity, models, max_counts, batches))
 
 
 def _divide_memory(

@@ -13,7 +13,7 @@ _EXPOSED_TASK_SHARE = 0.25
 # slots tell such a model from one on the CPU.
 _MIN_DEVICE_CALL_S = 0.06
 # A larger batch would fill the window of its queue, and transfers would pause between calls.
-_MAX_DEVICE_BATCH_BYTES = 72 * MIB
+MAX_DEVICE_BATCH_BYTES = 72 * MIB
 # A start-up that takes longer than imports do loads a model.
 SLOW_START_S = 0.4
 # Batches stop growing once the cost per call is this share of their time.
@@ -119,7 +119,7 @@ class StageModel:
             row_bytes = max(row_bytes, profile.output_bytes_per_row)
         rows = min(compute_call_duration(TASK_S, horizon_s) / row_s, _TASK_BYTES / row_bytes)
         if bounds.is_batched and bounds.has_slots:
-            max_bytes = min(overlap_bytes, _MAX_DEVICE_BATCH_BYTES)
+            max_bytes = min(overlap_bytes, MAX_DEVICE_BATCH_BYTES)
             rows = max(rows, min(_MIN_DEVICE_CALL_S / row_s, max_bytes / row_bytes))
         if call_s > TASK_S:
             rows = max(rows, _ROUNDING_MARGIN * compute_call_duration(call_s, horizon_s) / row_s)
