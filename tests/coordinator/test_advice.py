@@ -130,3 +130,51 @@ def test_saturated_model_is_the_limit_although_another_stage_is_near_its_call_li
     reports = {"a": (build_reports(0.1, 0.86, 0.96, 0.1), None)}
 
     assert read_advice(reports, stages=stages).startswith("Stage 'embed' is the bottleneck")
+
+
+def read_load_advice(busy_shares, loads, gains=None):
+    """`loads` has further fields of the heartbeat of each worker."""
+    cluster = start_cluster(10, loads)
+    for worker_id, fields in loads.items():
+        cluster.send_heartbeat(worker_id, stages=build_reports(*busy_shares), gains=gains, **fields)
+    cluster.advance_time(1, step_s=1)
+    return cluster.get_status().bottleneck
+
+
+@pytest.mark.parametrize(
+    ("supervisor_shares", "embed_share", "expected_start"),
+    [
+        ((0.9, 1.0), 0.3, "The supervisor of each worker is the bottleneck, at 95% of the one"),
+        ((0.9, 1.0), 0.7, "The supervisor of each worker is the bottleneck"),
+        ((0.7, 0.7), 0.99, "Stage 'embed' is the bottleneck"),
+        ((0.5, 0.5), 0.3, "Stage 'decode' is the bottleneck"),
+    ],
+)
+def test_supervisor_is_the_limit_if_it_is_saturated_and_busier_than_every_stage(
+    supervisor_shares, embed_share, expected_start
+):
+    loads = {f"w{i}": {"supervisor_busy_share": share} for i, share in enumerate(supervisor_shares)}
+    gains = PlanGains(0.25, 0.0, {}, limiting_stage=1 + (embed_share > 0.9), idle_cores=0.0)
+
+    assert read_load_advice((0.1, 0.2, embed_share, 0.1), loads, gains).startswith(expected_start)
+
+
+@pytest.mark.parametrize(
+    ("computing_share", "core_gain", "expected_advice"),
+    [
+        (0.9, 0.0, "each worker has one writer, which encodes on one core, so run several workers"),
+        (0.9, 0.5, "add workers, or on each worker add a core (+50%)"),
+        (0.1, 0.0, "the writers wait for the output store or their scratch disk"),
+    ],
+)
+def test_busy_write_stage_is_limited_by_its_encoder_or_by_the_store(
+    computing_share, core_gain, expected_advice
+):
+    loads = dict.fromkeys("ab", {"writer_computing_share": computing_share})
+    gains = PlanGains(core_gain, 0.0, {}, limiting_stage=3, idle_cores=0.0)
+
+    advice = read_load_advice((0.1, 0.1, 0.1, 0.98), loads, gains)
+
+    assert advice.startswith(
+        f"Stage 'write' is the bottleneck, with executors 98% busy: {expected_advice}"
+    )

@@ -1,4 +1,4 @@
-"""The sentence that names the slowest stage, and what the workers' plans say would help."""
+"""The sentence that names the bottleneck, and what the workers' plans say would help."""
 
 import math
 import operator
@@ -19,8 +19,16 @@ CALL_LIMITED_SHARE = 0.8
 
 # Sums over workers and samples, by stage index and quantity. "plans" counts the workers that run
 # the stage, and "limited" counts those whose throughput it limits. The other quantities are the
-# idle cores and the predicted gains of the workers that it limits.
+# idle cores and the predicted gains of the workers that it limits. The totals of whole
+# workers have keys of their own.
 GainTotals = dict[tuple[int, str], float]
+
+_HEARTBEAT_COUNT, _SUPERVISOR_BUSY = (-1, "heartbeats"), (-1, "supervisor_busy")
+_WRITER_COUNT, _WRITER_COMPUTING = (-1, "writers"), (-1, "writer_computing")
+_SPLIT_ADVICE = "run several workers on each machine, and divide its cores and memory among them"
+_STORE_ADVICE = (
+    "the writers wait for the output store or their scratch disk, so add bandwidth or workers"
+)
 
 _CORE, _MEMORY, _SLOT = "add a core", "add memory", "add a slot of "
 
@@ -39,6 +47,10 @@ class _StageRank(NamedTuple):
 def add_gains(previous: GainTotals, heartbeats: Iterable[Heartbeat]) -> GainTotals:
     totals = defaultdict(float, previous)
     for heartbeat in heartbeats:
+        totals[_HEARTBEAT_COUNT] += 1
+        totals[_SUPERVISOR_BUSY] += heartbeat.supervisor_busy_share
+        totals[_WRITER_COUNT] += heartbeat.stages[-1].executor_count
+        totals[_WRITER_COMPUTING] += heartbeat.writer_computing_share
         if (gains := heartbeat.gains) is None:
             continue
         for index, report in enumerate(heartbeat.stages):
@@ -84,6 +96,12 @@ def describe_bottleneck(
     spec, rank, busy_share = specs[index], rank_stage(index), busy_shares[index]
     if busy_share == 0:
         return ""
+    supervisor_share = min(1.0, gains[_SUPERVISOR_BUSY] / (gains[_HEARTBEAT_COUNT] or 1))
+    if supervisor_share >= max(SATURATED_BUSY_SHARE, *busy_shares) and not rank.is_at_call_limit:
+        return (
+            f"The supervisor of each worker is the bottleneck, at {supervisor_share:.0%} of the "
+            f"one core that it can use: {_SPLIT_ADVICE}."
+        )
     count = gains[index, "limited"] or 1
     means = {key: total / count for (stage, key), total in gains.items() if stage == index}
     lacks_cores = rank.is_limiting and means.get(_CORE, 0) >= MIN_REPORTED_GAIN
@@ -96,6 +114,11 @@ def describe_bottleneck(
                 f"No stage is saturated: the executors of {spec.name!r} are {busy_share:.0%} busy."
             )
     advice = _describe_remedies(spec, rank, means)
+    if spec.kind == "write" and not rank.is_memory_limited:
+        if 2 * gains[_WRITER_COMPUTING] <= gains[_WRITER_COUNT]:
+            advice = _STORE_ADVICE
+        elif not lacks_cores:
+            advice = f"each worker has one writer, which encodes on one core, so {_SPLIT_ADVICE}"
     if means.get("idle_cores", 0) >= 1:
         advice += f". It leaves {means['idle_cores']:.1f} cores of each worker idle"
     return f"Stage {spec.name!r} is the bottleneck, with executors {busy_share:.0%} busy: {advice}."
@@ -119,8 +142,8 @@ def _describe_remedies(spec: StageSpec, rank: _StageRank, mean_gains: dict[str, 
     if _MEMORY in remedies:  # More workers of this size would leave more cores or slots unused.
         return worker_advice
     advice = "add workers"
-    if spec.kind in ("fetch", "write"):
-        advice += f" or bandwidth to the {'input' if spec.kind == 'fetch' else 'output'} store"
+    if spec.kind == "fetch":
+        advice += " or bandwidth to the input store"
     return f"{advice}, or {worker_advice}" if remedies else advice
 
 

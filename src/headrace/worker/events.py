@@ -38,6 +38,8 @@ class Tick:
     overhead_bytes: int
     samples: dict[int, ExecutorSample]
     silent_link_ids: tuple[int, ...] = ()
+    # The CPU time of the supervisor's event loop since the previous tick.
+    supervisor_cpu_s: float = 0.0
 
 
 @dataclass(slots=True)

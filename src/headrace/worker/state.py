@@ -29,6 +29,7 @@ from headrace.worker.execution.pools.supervision import Supervision
 from headrace.worker.execution.pools.suspects import SuspectScheduler
 from headrace.worker.execution.pools.write_pool import WritePool
 from headrace.worker.memory.reclaimer import MemoryReclaimer
+from headrace.worker.planning.averages import RateMeter
 
 # A longer gap between ticks means that the worker was paused, and counts against no timeout.
 _MAX_TICK_S = 3 * events.TICK_INTERVAL_S
@@ -74,6 +75,8 @@ class WorkerState:
         self._last_tick_s = self._next_heartbeat_s = now_s
         self._heartbeat_interval_s = control.HEARTBEAT_INTERVAL_S
         self._peak_bytes = 0
+        self._supervisor_cpu = RateMeter(1.0)
+        self._writer_meter = write_pool.monitor.meter if write_pool else None
 
     @property
     def is_waiting_for_memory(self) -> bool:
@@ -285,6 +288,8 @@ class WorkerState:
 
     def _handle_tick(self, tick: events.Tick) -> None:
         now_s = self._context.now_s
+        self._supervisor_cpu.decay(now_s - self._last_tick_s)
+        self._supervisor_cpu.add(tick.supervisor_cpu_s)
         elapsed_s, self._last_tick_s = min(now_s - self._last_tick_s, _MAX_TICK_S), now_s
         self._context.allocations.decay(elapsed_s)
         self._flow.handle_tick(elapsed_s)
@@ -337,7 +342,7 @@ class WorkerState:
     def _send_heartbeat(self) -> None:
         context, links = self._context, self._links
         busy_executors = sum(p.monitor.busy_executors.rate for p in self._pools if p.runs_user_code)
-        stalled_indexes = self._stalls.list_stalled_inputs()
+        stalled_indexes, writer_meter = self._stalls.list_stalled_inputs(), self._writer_meter
         context.send_to_coordinator(
             control.Heartbeat(
                 run_id=context.run_id,
@@ -362,6 +367,8 @@ class WorkerState:
                 crash_counts=self._suspects.count_crashes(),
                 waiting_positions=self._lease_buffer.report_waiting_positions(),
                 gains=self._pool_set.get_gains(),
+                supervisor_busy_share=self._supervisor_cpu.rate,
+                writer_computing_share=writer_meter.computing_share if writer_meter else 0.0,
             )
         )
         links.unreachable_worker_ids.clear()

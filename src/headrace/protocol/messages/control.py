@@ -141,6 +141,10 @@ class Heartbeat(RunMessage):
     awaits_disk: bool = False
     # Those of `unreachable_worker_ids` for which it had rows that no other worker may take.
     blocking_worker_ids: list[str] = []
+    # The cores that the supervisor's event loop has recently used. It cannot use more than one.
+    supervisor_busy_share: float = 0.0
+    # The share of the writer's recent busy time in which it computed, and did not wait.
+    writer_computing_share: float = 0.0
 
 
 class RequestLease(RunMessage):

@@ -99,6 +99,11 @@ class StageMeter:
         """Whether enough samples show that the stage hardly ever waits."""
         return self.sleep_s < (self.busy_s - 0.5) / 5
 
+    @property
+    def computing_share(self) -> float:
+        """The share of its busy time in which a blocking stage did not sleep."""
+        return 1 - self.sleep_s / self.busy_s if self.busy_s else 0.0
+
     def record_base_heap(self, size_bytes: int) -> None:
         """Record the heap of an executor without rows. It falls if that is overcommitted."""
         saved_bytes = max(0.0, self._base_heap_bytes - size_bytes)

@@ -78,6 +78,7 @@ class RunHost:
         )
         self._is_stopped = False
         self._is_heap_poll_scheduled = self._is_sampling_scheduled = False
+        self._cpu_s = time.thread_time()
         self._post_tick()
         self._spawn_task(self._tick_forever(), self._cancellable_tasks)
 
@@ -217,7 +218,10 @@ class RunHost:
             if (sample := executor.take_sample())
         }
         overhead_bytes = self._resources.fork_server.measure_overhead()
-        self.post_event(events.Tick(overhead_bytes, samples, self.links.list_silent_links()))
+        previous_cpu_s, self._cpu_s = self._cpu_s, time.thread_time()
+        silent_ids = self.links.list_silent_links()
+        cpu_s = self._cpu_s - previous_cpu_s
+        self.post_event(events.Tick(overhead_bytes, samples, silent_ids, cpu_s))
         if self.state.is_waiting_for_memory and any(s.is_heap_stale for s in samples.values()):
             self._resources.fork_server.expedite_poll()
         for executor in self._executors.values():
