@@ -170,7 +170,7 @@ def test_supervisor_is_the_limit_if_it_is_saturated_and_busier_than_every_stage(
 def test_busy_write_stage_is_limited_by_its_encoder_or_by_the_store(
     computing_share, core_gain, expected_advice
 ):
-    loads = dict.fromkeys("ab", {"writer_computing_share": computing_share})
+    loads = {key: {"writer_computing_share": computing_share} for key in "ab"}
     gains = PlanGains(core_gain, 0.0, {}, limiting_stage=3, idle_cores=0.0)
 
     advice = read_load_advice((0.1, 0.1, 0.1, 0.98), loads, gains)
