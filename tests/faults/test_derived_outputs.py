@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import os
 import time
 
 import numpy as np
@@ -120,9 +121,12 @@ def test_declared_vector_length_holds_across_crashes(create_cluster, role):
     cluster.start_nodes()
     table_uri = f"{cluster.directory}/output/vectors"
     schema = pa.schema({"vector": pa.list_(pa.float64(), 4)})
+    restart_path = f"{cluster.directory}/restarted"
 
     def build_rows(row):
         time.sleep(0.01)
+        while int(row["input_id"]) == 998 and not os.path.exists(restart_path):
+            time.sleep(0.1)
         last_length = 3 if int(row["input_id"]) % 50 == 49 else 4
         return [{"vector": np.ones(4)}, {"vector": np.ones(last_length)}]
 
@@ -151,6 +155,7 @@ def test_declared_vector_length_holds_across_crashes(create_cluster, role):
     cluster.wait_until(lambda: job.get_status().committed_count)
     assert not job.get_status().has_ended
     restart_node(cluster, role)
+    os.mkdir(restart_path)
 
     assert job.wait(TIMEOUT_S).error_count == 20
     rows = hr.read_outputs(table_uri, range(1000)).to_pylist()
