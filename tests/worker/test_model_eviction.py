@@ -5,6 +5,7 @@ import pytest
 from headrace.protocol.messages.control import GrantLease
 from headrace.protocol.messages.executor import RunTask
 from headrace.protocol.messages.job import InputRecord, StageSpec
+from headrace.protocol.messages.peer import SettleAttempts
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation
@@ -54,3 +55,22 @@ def test_model_is_replaced_only_for_growth_that_is_large_for_it(growth_mib, expe
         driver.finish_task("embed", heap_bytes)
 
     assert driver.killed_names == [expected_name]
+
+
+@pytest.mark.parametrize(("shortfall_mib", "expected_name"), [(1, "fetch"), (50, "embed")])
+def test_model_with_obsolete_rows_is_stopped_only_if_fetch_frees_too_little(
+    shortfall_mib, expected_name
+):
+    driver = WorkerDriver(STAGES, None, {"embed": 300 * MIB})
+    driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
+    driver.finish_task("fetch")
+    driver.transfer_rows(driver.offer_rows(1, MIB), 1, position=1)
+    driver.statuses["embed"] = ExecutorStatus(1, 0, 1, row_count=1)
+    driver.send_peer_message(SettleAttempts([1], "retry"))
+
+    driver.request_heap("embed", 60 * MIB, shortfall_mib * MIB)
+    while not driver.killed_names and driver.now_s < 10:
+        driver.advance_time(0.1)
+
+    assert driver.killed_names == [expected_name]
+    assert bool(driver.list_messages(GrantAllocation)) == (expected_name == "fetch")

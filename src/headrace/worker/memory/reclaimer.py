@@ -262,7 +262,7 @@ class MemoryReclaimer:
         surplus_row_bytes = self._ledger.arena.used_bytes - self._oversize.measure_largest_rows()
         budget_bytes = self._ledger.budget_bytes
         return (
-            self._evict_cheapest(filter(self._has_only_obsolete_rows, self._executors), request)
+            self._discard_obsolete_tasks(request, others, shortfall_bytes)
             or self._retry_other_inputs(suspect, unstarted_ids)
             or self._reduce_working_set(suspect, others, shortfall_bytes)
             or self._evict_cheapest(surplus)
@@ -292,6 +292,20 @@ class MemoryReclaimer:
                 and self._retry_suspect(request, suspect)
             )
         )
+
+    def _discard_obsolete_tasks(
+        self, request: MemoryRequest, others: list[ExecutorState], shortfall_bytes: int
+    ) -> bool:
+        """Stop an executor whose rows serve no attempt.
+
+        A model finishes its task instead, if `others` can free `shortfall_bytes` at less cost.
+        """
+        obsolete = list(filter(self._has_only_obsolete_rows, self._executors))
+        if obsolete and all(map(self._is_model, obsolete)):
+            key = ("obsolete", min(obsolete[0].tasks, default=0), obsolete[0].executor_id)
+            if self._may_repeat(*key) and self._evict_cheap_executor(others, shortfall_bytes):
+                return True
+        return self._evict_cheapest(obsolete, request)
 
     def _relieve_peers(
         self, request: MemoryRequest, suspect: Suspect, others: list[ExecutorState]
