@@ -18,12 +18,13 @@ SEGMENTATION_FAULT = -11
 class ModelDriver:
     """A worker of 512 MiB whose model has finished one task, and runs one of several inputs."""
 
-    def __init__(self, heap_bytes=50 * MIB, max_concurrency=None):
+    def __init__(self, heap_bytes=50 * MIB, max_concurrency=None, has_slot=True):
         spec = WorkerSpec(
             worker_id="w", address="w", memory_bytes=512 * MIB, cpu_count=2, resources={"gpu": 1}
         )
+        resources = {"gpu": 1} if has_slot else {}
         model = StageSpec(
-            name="model", kind="map_batches", resources={"gpu": 1}, max_concurrency=max_concurrency
+            name="model", kind="map_batches", resources=resources, max_concurrency=max_concurrency
         )
         stages = [model, StageSpec(name="write", kind="write")]
         run = control.StartRun("run", stages, b"", "/out", 1, None, 0, "job")
@@ -186,3 +187,14 @@ def test_stalled_call_passes_on_its_slot_but_not_its_share_of_calls(
 
     assert driver.first_id in driver.statuses
     assert sum(bool(driver.list_tasks(key)) for key in list(driver.statuses)[1:]) == expected_count
+
+
+@pytest.mark.parametrize("has_slot", [True, False])
+def test_slow_batch_neither_evicts_nor_duplicates_a_model_that_fits_once(has_slot):
+    driver = ModelDriver(heap_bytes=300 * MIB, has_slot=has_slot)
+
+    driver.advance_time(60)
+
+    starts = [command for command in driver.commands if isinstance(command, StartExecutor)]
+    assert [start.stages[0].name for start in starts].count("model") == 1
+    assert list(driver.statuses) == [driver.first_id]

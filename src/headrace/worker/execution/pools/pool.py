@@ -16,7 +16,11 @@ from headrace.protocol.messages.status import LogRecord
 from headrace.units import KIB, MIB, format_size
 from headrace.worker.commands import SendToExecutor, StartExecutor
 from headrace.worker.context import RunContext
-from headrace.worker.execution.attempts.dataflow import Dataflow, SuspectQueue
+from headrace.worker.execution.attempts.dataflow import (
+    MIN_ARENA_LIMIT_BYTES,
+    Dataflow,
+    SuspectQueue,
+)
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.failures import ExecutorReplacement
 from headrace.worker.execution.pools.monitor import PoolMonitor
@@ -365,6 +369,18 @@ class Pool(ABC):
             or any(executor.tasks or not executor.is_ready for executor in executors)
             or ledger.heap_bytes > sum(ledger.get_heap(e.executor_id) for e in executors)
         )
+
+    def compute_max_heap(self) -> int:
+        """Return the bytes that are left to this pool beside one executor of each other pool."""
+        ledger = self.context.ledger
+        heap_sizes = [
+            ledger.get_heap(pool.executors[0].executor_id)
+            if pool.executors
+            else int(pool.monitor.meter.peak_heap_bytes)
+            for pool in self._pools
+            if pool is not self
+        ]
+        return ledger.capacity_bytes - sum(heap_sizes) - MIN_ARENA_LIMIT_BYTES
 
     def get_max_row_bytes(self) -> int:
         """Return the largest block that fits once every executor but the writer is stopped."""

@@ -7,7 +7,6 @@ from functools import cached_property
 from headrace.protocol.messages.executor import RunTask, TaskDone
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.worker.events import TICK_INTERVAL_S
-from headrace.worker.execution.attempts.dataflow import MIN_ARENA_LIMIT_BYTES
 from headrace.worker.execution.attempts.queue import WINDOW_S
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.part_sizing import add_split_options, record_split_rows
@@ -138,7 +137,7 @@ class RowPool(Pool):
         task = self._take_task(executor, self.batch_rows)
         task.thread_count = self._compute_thread_count(executor) if self.is_model else 0
         if self._has_filter_or_flat_map:
-            task.max_heap_bytes = self._compute_max_heap()
+            task.max_heap_bytes = self.compute_max_heap()
         if self._split_index is not None:
             add_split_options(self.context, self.flow, self._split_index, task)
         self._send_task(executor, task, task.batch_rows)
@@ -146,17 +145,6 @@ class RowPool(Pool):
     def _count_older_tasks(self, executor: ExecutorState) -> int:
         task_id = min(executor.tasks, default=0)  # Task ids count up.
         return sum([min(other.tasks) < task_id for other in self.executors if other.tasks])
-
-    def _compute_max_heap(self) -> int:
-        ledger = self.context.ledger
-        heap_sizes = [
-            ledger.get_heap(pool.executors[0].executor_id)
-            if pool.executors
-            else int(pool.monitor.meter.peak_heap_bytes)
-            for pool in self._pools
-            if pool is not self
-        ]
-        return ledger.capacity_bytes - sum(heap_sizes) - MIN_ARENA_LIMIT_BYTES
 
     def _would_waste_timeout(self, executor: ExecutorState) -> bool:
         """Return whether the next input may hang again, and `executor` may be broken."""

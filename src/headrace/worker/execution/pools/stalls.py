@@ -86,11 +86,16 @@ class StallHandler:
             self._yield_core(executor)
 
     def _may_detach(self, pool: Pool, executor: ExecutorState) -> bool:
-        """A call under `max_concurrency` keeps its share. A slot passes only to a loaded spare."""
+        """A call under `max_concurrency` keeps its share. A slot passes only to a loaded spare.
+
+        A stage that fits only once keeps its executor, which a replacement could only evict.
+        """
         if pool.stages[0].max_concurrency:
             return False
         if not pool.layout.slot_count:
-            return True
+            # The heap after the first task includes weights that are loaded lazily.
+            heap_bytes = max(executor.ready_heap_bytes, executor.warm_heap_bytes)
+            return 2 * heap_bytes <= pool.compute_max_heap()
         if is_overdue := pool.monitor.is_overdue(executor):
             pool.record_crash(executor)
         spares = [spare for spare in pool.spares if spare.slot_index == executor.slot_index]
