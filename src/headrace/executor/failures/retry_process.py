@@ -7,6 +7,7 @@ import contextlib
 import os
 import signal
 import sys
+from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from multiprocessing.connection import Pipe, wait
 from typing import Any, NoReturn
@@ -27,7 +28,7 @@ _CHILD_CODE = f"from {retry_child.__name__} import serve_parent; serve_parent()"
 # Random errors give a failed first call and a successful second one in at most 1 of 4 processes.
 _CHECKED_PROCESS_COUNT = 8
 # Every failed call is exposed to that chance, so a verdict about any row needs more processes.
-_REPEATED_PROCESS_COUNT = 24
+_REPEATED_PROCESS_COUNT = 14
 
 
 class _Child:
@@ -154,18 +155,26 @@ class RetryProcess:
             if child.failure is None or not self._count_rows(child, data):
                 self._stop_child()
                 return
-        assert child
-        self._refuse_stage("its first call", _CHECKED_PROCESS_COUNT, child.failure)
+        assert child and child.failure
+        raise StageContractError(
+            f"stage {self._stage.name!r} raised {child.failure.error_type} "
+            f"({child.failure.message}) at its first call in {_CHECKED_PROCESS_COUNT} new "
+            "processes, and succeeded at the second. A failed call of a filter or flat_map is "
+            "repeated in a new process, so handle this error within the call or the constructor."
+        )
 
     def _compute_rows(self, data: bytes) -> Iterator[Row]:
-        """Go on to the next child for as long as only a second call for the row succeeds."""
+        """A row for which only the second call of each child has output can never be computed."""
+        has_worked = self._context.history.get_success_age(self._stage_offset) is not None
         try:
             for _ in range(_REPEATED_PROCESS_COUNT):
-                rows, has_output = None, False
+                is_second_call_valid = has_output = False
                 if self._child and self._child.failure:
-                    if rows := self._confirm_failure(self._child, data):
+                    rows = self._confirm_failure(self._child, data)
+                    if rows and self._stage.kind == "filter":
                         yield from rows
                         return
+                    is_second_call_valid = bool(rows)
                     self._stop_child()
                 if (child := self._start_child()) is None:
                     assert self._failure  # Otherwise the child of `prepare_call` is still running.
@@ -176,41 +185,30 @@ class RetryProcess:
                         yield row
                     return
                 except Exception:
-                    if rows is None or has_output or not child.failure:
+                    if has_output or not (has_worked and is_second_call_valid and child.failure):
                         raise
                 finally:
                     if child.failure:
                         self._failure = child.failure
                         self._error_keys.add(child.failure.error_key)
-            self._refuse_stage("the first call for a row", _REPEATED_PROCESS_COUNT, self._failure)
+            assert self._failure
+            raise self._failure._replace(is_input_fault=True).build_error()
         finally:
             if self._child and self._child.is_busy:
                 self._stop_child()
 
-    def _confirm_failure(self, child: _Child, data: bytes) -> list[Row] | None:
-        """Return a filter's kept row or no row, or None if the call raises a new error.
-
-        An error that a new child has had too is raised.
-        """
+    def _confirm_failure(self, child: _Child, data: bytes) -> deque[Row]:
+        """Raise an error that a new child has had too. Otherwise return the last output row."""
+        rows: deque[Row] = deque(maxlen=1)
         try:
-            if self._stage.kind == "filter":
-                return list(child.call_stage(data))
-            for _ in child.call_stage(data):
+            for row in child.call_stage(data):
+                rows.append(row)
                 self._context.status.begin_step(self._stage_offset)
         except Exception as error:
             if getattr(error, "error_key", None) in self._error_keys:
                 raise
-            return None
-        return []
-
-    def _refuse_stage(self, call: str, process_count: int, failure: CallFailure | None) -> NoReturn:
-        assert failure
-        raise StageContractError(
-            f"stage {self._stage.name!r} raised {failure.error_type} ({failure.message}) at {call} "
-            f"in {process_count} new processes, and succeeded at the second. A failed call of a "
-            "filter or flat_map is repeated in a new process, so handle this error within the call "
-            "or the constructor."
-        )
+            rows.clear()
+        return rows
 
     def _count_rows(self, child: _Child, data: bytes) -> int:
         """Return the number of output rows, or 0 if the call raises."""
