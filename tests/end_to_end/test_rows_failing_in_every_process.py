@@ -18,8 +18,6 @@ def test_job_ends_if_rows_of_its_only_input_fail_once_in_every_process(tmp_path)
     rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(50)])
     pipeline = rows.flat_map(score_row).write_delta(tmp_path / "table")
     with hr.LocalCluster(memory="1GiB", cpus=1) as cluster:
-        job = cluster.client.submit(pipeline)
-        with pytest.raises(hr.JobFailedError, match="handle this error within the call"):
-            job.wait(45)
+        status = cluster.client.submit(pipeline).wait(45)
 
-        assert job.get_status().error_count == 0
+    assert (status.committed_count, status.error_count) == (0, 1)
