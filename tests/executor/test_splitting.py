@@ -1,5 +1,6 @@
 """The choice of an input's parts."""
 
+import os
 from itertools import pairwise
 
 import numpy as np
@@ -65,7 +66,10 @@ def test_digest_covers_the_values_of_rows_and_the_versions_of_files(tmp_path):
     (path := tmp_path / "input").write_text("old")
     first_digest = digest_file(None)
     assert digest_file(str(path).encode().decode()) == first_digest
-    path.write_text("newer")
+    status = path.stat()
+    while path.stat().st_ctime_ns == status.st_ctime_ns:
+        path.write_text("new")
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     assert digest_file(None) != first_digest
     rows = [[{"a": 1, "b": 2}], [{"a": 1}, {"b": 2}], [{"a": np.zeros(2)}], [{"a": np.ones(2)}]]
     assert len({compute_digest(*items) for items in rows}) == len(rows)

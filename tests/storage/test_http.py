@@ -49,6 +49,14 @@ def test_pickle_of_a_reader_does_not_depend_on_earlier_reads(start_http_server):
         assert pickle.dumps(reader) == expected
 
 
+@pytest.mark.parametrize("headers", [{}, {"ETag": '"1"'}])
+def test_two_readers_have_equal_pickles_only_with_a_validator(start_http_server, headers):
+    url = start_http_server(lambda request: request.send_body(b"data", headers=headers))
+
+    with open_object(url) as first, open_object(url) as second:
+        assert (pickle.dumps(first) == pickle.dumps(second)) == bool(headers)
+
+
 def test_reader_resumes_after_a_truncated_response(start_http_server):
     def send_truncated_body(request):
         request.send_body(DATA[:MIB], headers={"Content-Length": len(DATA)})

@@ -122,12 +122,12 @@ def _try_digest_row(kind: str, row: Row) -> RowDigest | None:
     return digest
 
 
-def _read_file_stamp(row: Row) -> tuple[int, int] | None:
+def _read_file_stamp(row: Row) -> tuple[int, int, int] | None:
     """Return the version of the local file at the row's "uri", which the stage may open itself."""
     if isinstance(uri := row.get("uri"), str) and uri.startswith("/"):
         with suppress(OSError, ValueError):
             status = os.stat(uri)
-            return status.st_size, status.st_mtime_ns
+            return status.st_size, status.st_mtime_ns, status.st_ctime_ns
     return None
 
 

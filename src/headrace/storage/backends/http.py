@@ -1,6 +1,7 @@
 """A read-only store on an HTTP server."""
 
 import base64
+import os
 import re
 import time
 import zlib
@@ -125,6 +126,8 @@ class _HttpVersion:
         self._info = _parse_info(self._response, url)
         # Where the body of the open response ends.
         self.size_bytes = self._stop_offset = self._info.size_bytes
+        # Without a validator, two opens must not share stored parts, which the pickle names.
+        self._nonce = b"" if self._info.etag or self._info.modified_s else os.urandom(16)
 
     def __getstate__(self) -> dict[str, object]:
         """It depends on no earlier read, because its digest names the stored parts of an input."""

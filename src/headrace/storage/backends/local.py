@@ -203,6 +203,8 @@ class _LocalVersion:
             self._descriptor, status = open_regular_file(path)
         self.size_bytes = status.st_size
         self._etag = _build_etag(status)
+        # The pickle names stored parts. This tells it from that of a replacement by `cp -p`.
+        self._changed_ns = status.st_ctime_ns
 
     def __getstate__(self) -> dict[str, object]:
         return {**self.__dict__, "_descriptor": None}
