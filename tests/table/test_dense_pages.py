@@ -76,6 +76,24 @@ def test_vectors_of_any_length_are_read_back(tmp_path):
     assert_readers_return_row_groups(tmp_path, [pa.table({"x": vectors})])
 
 
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8"])
+def test_row_group_with_many_floats_has_dense_pages(tmp_path, monkeypatch, dtype):
+    monkeypatch.setattr(data_file, "_MAX_ARROW_VALUE_COUNT", 10 * 48)
+    values = np.random.default_rng(0).standard_normal((40, 48)).astype(dtype)
+    vectors = list(values.astype("f8" if dtype == "f8" else "f4"))
+    vectors[30] = None
+    rows = pa.table({"vector": vectors, "tokens": [list(range(48))] * 40, "index": range(40)})
+    row_groups = [pa.concat_tables([rows[:4], rows[5:11]]), rows[11:20], rows[20:], rows[15:30]]
+
+    metadata = assert_readers_return_row_groups(tmp_path, row_groups)
+
+    for group_index, is_dense in enumerate([True, False, False, True]):
+        vector, tokens, index = map(metadata.row_group(group_index).column, range(3))
+        assert (vector.data_page_offset > index.data_page_offset) == is_dense
+        assert vector.has_dictionary_page == (dtype == "f2")
+        assert tokens.data_page_offset < index.data_page_offset
+
+
 def test_nulls_and_empty_lists_are_read_back_between_dense_row_groups(tmp_path):
     column_type = pa.list_(pa.list_(pa.float32()))
     values = [[[1.0]], None, [], [None], [[]], [[None]], [[2.0, float("inf")], [-0.0]]]

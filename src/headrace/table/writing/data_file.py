@@ -32,6 +32,7 @@ _MAX_COLUMN_CHUNK_COUNT = 4096
 _MIN_ROW_GROUP_COUNT = 4
 # Arrow needs 20 bytes for each number of a row, which the allocator then retains, and cannot write
 # a part of a row. A row with this many numbers, for which it would need 5 MB, gets dense pages.
+# So does a column with this many floats in a row group, for speed: see journal/worker-ceilings.md.
 _MAX_ARROW_VALUE_COUNT = 1 << 18
 
 
@@ -90,14 +91,18 @@ def _iterate_leaves(path: str, arrow_type: pa.DataType) -> Iterator[tuple[str, p
         yield path, arrow_type
 
 
-def _has_huge_row(lists: pa.ChunkedArray) -> bool:
+def _prefers_dense_pages(lists: pa.ChunkedArray) -> bool:
+    """Return whether `lists` has a huge row, or many floats."""
+    float_count = 0
     for array in filter(len, lists.chunks):
         starts = np.arange(len(array) + 1)
         while pa.types.is_list(array.type):
             starts, array = array.offsets.to_numpy()[starts], array.values
         if np.diff(starts).max() >= _MAX_ARROW_VALUE_COUNT:
             return True
-    return False
+        if pa.types.is_floating(array.type):
+            float_count += int(starts[-1] - starts[0])
+    return float_count >= _MAX_ARROW_VALUE_COUNT
 
 
 def find_huge_columns(
@@ -228,23 +233,25 @@ class DataFileWriter:
     def write_row_group(
         self, rows: pa.Table, stored_columns: Mapping[int, StoredColumn | AddedColumn] | None = None
     ) -> None:
-        """Arrow writes nulls in place of a dense column with a huge row. Its pages follow.
+        """Arrow writes nulls in place of a large dense column. Its pages follow.
 
         `rows` must have nulls in the Parquet columns that `stored_columns` supplies, by index.
         """
         dense_columns: dict[tuple[int, int], DenseColumn | StoredColumn | AddedColumn] = {
             (self._row_group_count, index): leaf for index, leaf in (stored_columns or {}).items()
         }
+        with translate_disk_errors(self._object.local_path):
+            writer = self._get_writer(rows)
         for index, field in enumerate(rows.schema):
             key = self._row_group_count, self._leaf_indexes[index]
-            if pa.types.is_list(field.type) and field.nullable and _has_huge_row(rows[index]):
+            if pa.types.is_list(field.type) and field.nullable and _prefers_dense_pages(rows[index]):
                 chunks = rows[index].chunks
                 array = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
                 if column := DenseColumn.from_array(field, array):
                     dense_columns[key] = column
                     rows = rows.set_column(index, field, pa.nulls(rows.num_rows, field.type))
         with translate_disk_errors(self._object.local_path):
-            self._get_writer(rows).write_table(rows, row_group_size=rows.num_rows or None)
+            writer.write_table(rows, row_group_size=rows.num_rows or None)
             for key, dense_column in dense_columns.items():
                 self._dense_chunks[key] = dense_column.write_pages(self._sink)
             self.size_bytes = self._sink.tell()
