@@ -207,12 +207,8 @@ class Dataflow:
             if (is_unsplit := attempt.position in self.unsplit_positions) or parts:
                 attempt.split_options = SplitOptions(parts, is_unsplit)
         limits = self._input_limits.get(attempt.position)
-        hosts = attempt.options.hosts if attempt.options else {}
-        remote_indexes = {index for index, host in hosts.items() if host != own_peer}
-        # A fusible stage has a call limit only while a partition has disabled it.
-        stages = self._context.stages
-        remote_indexes.update(i for i in self._context.call_shares.limits if stages[i].is_fusible)
-        if remote_indexes:
+        may_be_remote = attempt.options or self._context.call_shares.limits
+        if may_be_remote and (remote_indexes := self._find_remote_indexes(attempt)):
             limits = limits or InputLimits()
             limits = replace(limits, split_indexes=limits.split_indexes | remote_indexes)
         if limits:
@@ -488,6 +484,13 @@ class Dataflow:
             (parked if is_paused else others).append(segment)
         self._parked[stage_index].extend(parked)
         return others
+
+    def _find_remote_indexes(self, attempt: Attempt) -> set[int]:
+        """Return the stages that must run on another worker, and so must not be fused."""
+        context, hosts = self._context, attempt.options.hosts if attempt.options else {}
+        indexes = {index for index, host in hosts.items() if host != context.peer}
+        # A fusible stage has a call limit only while a partition has disabled it.
+        return indexes | {i for i in context.call_shares.limits if context.stages[i].is_fusible}
 
     def _is_suspect(self, attempt: Attempt, suspects: SuspectQueue) -> bool:
         if not (attempt.options or self.suspect_indexes):

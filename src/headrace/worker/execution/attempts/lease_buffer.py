@@ -276,8 +276,9 @@ class LeaseBuffer:
                 attempt.role, attempt.options = request.role, request.options
             else:
                 attempt.role = self._urgent_roles.get(position, "ordinary")
-                attempt.options = self._options.get(position)
-                attempt.writer = attempt.get_required_host(context.write_index) or writer
+                if options := self._options.get(position):
+                    attempt.options = options
+                    attempt.writer = attempt.get_required_host(context.write_index) or writer
                 self._attempt_ids[position] = attempt_id
                 if attempt.writer != context.peer:
                     self._unconfirmed_ids.add(attempt_id)
