@@ -31,3 +31,5 @@ These are three alternating runs on cores that other work shared, so the rates v
 
 We expected each change to gain by itself, and neither does. The likely reason is that the page faults count as the model's time, so that the plan takes the model for the limit and enlarges
 the batch, which faults in new buffers and arena pages. A model that is within 1.25 times of its decoders still gets large batches.
+
+A model that is the limit keeps its batches. With 8 ms per call and 0.5 ms per row it ran at 1,471, 1,492 and 1,479 rows/s against 1,373, 1,471 and 1,475, with 730 to 760 rows per batch in both.
