@@ -244,7 +244,8 @@ class DataFileWriter:
             writer = self._get_writer(rows)
         for index, field in enumerate(rows.schema):
             key = self._row_group_count, self._leaf_indexes[index]
-            if pa.types.is_list(field.type) and field.nullable and _prefers_dense_pages(rows[index]):
+            is_nullable_list = pa.types.is_list(field.type) and field.nullable
+            if is_nullable_list and _prefers_dense_pages(rows[index]):
                 chunks = rows[index].chunks
                 array = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
                 if column := DenseColumn.from_array(field, array):
