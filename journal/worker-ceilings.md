@@ -52,3 +52,5 @@ The plan is replaced at every tick once all leased inputs have started. Replacin
 
 A heartbeat has the CPU time of the supervisor's event loop, and the share of the writer's busy samples in which it was runnable. The supervisor is named if it uses 60% of a core and is busier than the executors of every stage.
 A write stage that is the bottleneck is attributed to the encoder if the writers mostly compute, and otherwise to the store or the scratch disk.
+
+A writer waits only once its backlog of uploads is full. With 2.3 GB of output to a store of 40 MB/s, in one run, the status named the store from 43 s on. The summary of that job of 64 s still named the model, which was 63% busy.
