@@ -53,12 +53,12 @@ recorded a file that only other inputs read.
 
 All ran on a shared machine under other load. They include the shorter exposure of attempts and the base rate of losses, which were built at the same time.
 
-**Churn**, with 24 workers on four cores, a sleeping model of 0.2 s per row that loads for 20 s, and split rows of 20 s. Every row was verified.
+**Churn**, with 24 workers on four cores, a sleeping model of 0.2 s per row that loads for 20 s, and split rows of 20 s. Each ran with two seeds, and every row was verified.
 
 | Workload | Before | Steady goodput | Repeated; loading | Job time (lower bound) |
 |---|---|---|---|---|
-| Inputs of 60 s, 25% killed per minute | 0.43 | 0.855 | 0.065; 0.077 | 384 s (322) |
-| 16 inputs of 180 s, 50% per minute | 0.20 | 0.77, and all finish | 0.075; 0.151 | 337 s (250) |
+| Inputs of 60 s, 25% killed per minute | 0.43 | 0.855, 0.863 | 0.06; 0.08 | 384, 373 s (322) |
+| 16 inputs of 180 s, 50% per minute | 0.20 | 0.770, 0.789, and all finish | 0.07; 0.15 | 337, 321 s (250) |
 
 The gain of the parts alone, *simulated* for the first row with 8 workers and one seed: 0.77 without `split=`, 0.86 with rows of 20 s, and 0.90 with rows of 5 s.
 
@@ -67,8 +67,10 @@ The gain of the parts alone, *simulated* for the first row with 8 workers and on
 | Inputs | Losses | Repeated per loss | Lost per loss, with idle time | The input that repeated most |
 |---|---|---|---|---|
 | Two of an hour, and one short one | 14 | 13.8 machine-seconds | 39 | 246 core-seconds over all losses |
+| One of an hour, and three shorter ones | 9 | 18.1 | 25 | 136 |
 
-The lost time assumes a fault-free efficiency of 0.9. The cores were idle for 31% of that run, which had no other input to run while a loss was being detected.
+The lost time assumes a fault-free efficiency of 0.9. The cores were idle for 31% of the first run and 10% of the second. The probable cause, which was not
+isolated, is that the first had no other input to run while a loss was being detected. The benchmark does not show the largest repetition of a single loss.
 
 **Without faults**, on four cores, in three alternating runs. Differences of 2 s are noise.
 
@@ -84,7 +86,8 @@ The lost time assumes a fault-free efficiency of 0.9. The cores were idle for 31
 | The writer is the limit; 1.8 GB | 8.5, 9.2, 10.2 s | 10.1, 10.1, 9.8 s |
 
 So the guess that idle time of the writer is free was wrong: storing takes about 4 ms of CPU time per MB. A worker now stores at most 2.5 MB/s per core,
-which is 1%, until the run has lost a worker or the worker drains. The first loss of a job with larger outputs therefore repeats whole inputs.
+which is 1%, until the run has lost a worker or the worker drains. The first job then took 17.3, 16.9 and 17.0 s, against 17.3, 18.5 and 17.1 s.
+The first loss of a job with larger outputs repeats whole inputs.
 
 ## What failed
 
@@ -95,8 +98,8 @@ which is 1%, until the run has lost a worker or the worker drains. The first los
   missing. The remaining split rows now stream through the stage in place.
 - **A subclass of `VideoDecoder`** inherited the split, also before this change. One that numbered its frames got 1,124 of 1,200 rows wrong. Only a
   class that defines `plan_split` itself is split.
-- **A function that opens `row["uri"]` itself** mixed 80 rows of an old file with 1,520 of the new one. The name now covers the size and time of a
-  local file at `uri`. For anything else that the function opens, the manual asks for a version in the row.
+- **A function that opens `row["uri"]` itself** mixed 80 rows of an old file with 1,520 of the new one. The name now covers the size and times of a
+  local file at `uri`. Size and modification time alone missed a replacement by `cp -p`, and an HTTP object without a validator now gets a nonce. For anything else that the function opens, the manual asks for a version in the row.
 - **A deletion** fenced a job that then stored parts for as long as its input ran, since only a commit noticed the fence. Reports of parts now
   cause a check every 10 s.
 - **A second job** on a table of such inputs failed, because its replay ran two whole inputs without parts and was lost 20 times. After two losses
