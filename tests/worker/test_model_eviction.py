@@ -9,6 +9,7 @@ from headrace.protocol.messages.peer import SettleAttempts
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation
+from headrace.worker.events import AllocationRequested
 from tests.support.worker_driver import WorkerDriver
 
 STAGES = [
@@ -57,18 +58,24 @@ def test_model_is_replaced_only_for_growth_that_is_large_for_it(growth_mib, expe
     assert driver.killed_names == [expected_name]
 
 
-@pytest.mark.parametrize(("shortfall_mib", "expected_name"), [(1, "fetch"), (50, "embed")])
-def test_model_with_obsolete_rows_is_stopped_only_if_fetch_frees_too_little(
-    shortfall_mib, expected_name
+@pytest.mark.parametrize(
+    ("shortfall_mib", "growth_mib", "expected_name"),
+    [(1, 0, "fetch"), (50, 0, "embed"), (1, 30, "embed")],
+)
+def test_model_with_obsolete_rows_is_stopped_only_if_it_has_grown_or_fetch_frees_too_little(
+    shortfall_mib, growth_mib, expected_name
 ):
     driver = WorkerDriver(STAGES, None, {"embed": 300 * MIB})
     driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
     driver.finish_task("fetch")
+    driver.state.ledger.set_heap(driver.executor_ids["embed"], 300 * MIB)
     driver.transfer_rows(driver.offer_rows(1, MIB), 1, position=1)
     driver.statuses["embed"] = ExecutorStatus(1, 0, 1, row_count=1)
     driver.send_peer_message(SettleAttempts([1], "retry"))
 
-    driver.request_heap("embed", 60 * MIB, shortfall_mib * MIB)
+    size_bytes = driver.state.ledger.available_bytes + (shortfall_mib - growth_mib) * MIB
+    executor_id, heap_bytes = driver.executor_ids["embed"], (300 + growth_mib) * MIB
+    driver.send_event(AllocationRequested(executor_id, 1, size_bytes, heap_bytes))
     while not driver.killed_names and driver.now_s < 10:
         driver.advance_time(0.1)
 

@@ -298,10 +298,13 @@ class MemoryReclaimer:
     ) -> bool:
         """Stop an executor whose rows serve no attempt.
 
-        A model finishes its task instead, if `others` can free `shortfall_bytes` at less cost.
+        A model that has not grown would be as large after a reload. It finishes its task instead,
+        if `others` can free `shortfall_bytes`.
         """
         obsolete = list(filter(self._has_only_obsolete_rows, self._executors))
-        if obsolete and all(map(self._is_model, obsolete)):
+        if obsolete and all(
+            self._is_model(e) and self._measure_growth(e) < MIN_GAIN_BYTES for e in obsolete
+        ):
             key = ("obsolete", min(obsolete[0].tasks, default=0), obsolete[0].executor_id)
             if self._may_repeat(*key) and self._evict_cheap_executor(others, shortfall_bytes):
                 return True
