@@ -1,9 +1,20 @@
 """A pool reports an input whose step is longer than any other."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
-from headrace.protocol.messages.control import AssignPeers, GrantLease, Heartbeat, Peer, StartRun
+from headrace.protocol.messages.control import (
+    AssignPeers,
+    AttemptOptions,
+    ExpediteInputs,
+    GrantLease,
+    Heartbeat,
+    Peer,
+    StartRun,
+)
 from headrace.protocol.messages.executor import Ready, RunTask, TaskDone
 from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
@@ -11,6 +22,7 @@ from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from headrace.worker.events import ExecutorMessageReceived, ExecutorSample, Tick
 from headrace.worker.state import WorkerState
+from tests.support.worker_driver import WorkerDriver
 
 
 @pytest.mark.parametrize(
@@ -117,3 +129,55 @@ def test_waits_for_a_core_count_against_the_timeout_only_at_the_normal_priority(
 
     assert executor.step_s == pytest.approx(expected_s)
     assert executor.is_computing == expected_computing
+
+
+@pytest.mark.parametrize(
+    ("first_steps_s", "step_s", "has_run_task", "expected_stalled"),
+    [
+        ([22], 43, False, False),
+        ([22], 45, False, True),
+        ([22], 17, True, True),
+        ([22, 1], 17, False, True),
+    ],
+    ids=["warmup", "twice the warmup", "warm executor", "one slow first input"],
+)
+def test_first_call_may_take_as_long_as_in_all_earlier_executors(
+    pools, first_steps_s, step_s, has_run_task, expected_stalled
+):
+    pool, monitor = pools[1], pools[1].monitor
+    for first_step_s in first_steps_s:
+        executor = pool.add_executor()
+        executor.record_ready(MIB)
+        executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), first_step_s
+        for task_id in range(30):
+            monitor.record_task(executor, RunTask(task_id, [], 1), TaskDone(task_id, 0.0, MIB))
+            monitor.finish_step(executor)
+            executor.record_task_end(MIB, [])
+
+    executor = pool.executors[-1 if has_run_task else 0]
+    executor.status, executor.step_s = ExecutorStatus(2, 0, 2, 1), step_s
+
+    assert monitor.is_stalled(executor) == expected_stalled
+
+
+@pytest.mark.parametrize(("timeout_stage_index", "expected_count"), [(None, 0), (1, 2)])
+def test_retry_of_a_hang_runs_all_fused_stages_in_one_executor(timeout_stage_index, expected_count):
+    stages = [StageSpec(name=kind, kind=kind) for kind in ("flat_map", "map", "write")]
+    driver = WorkerDriver(stages, None)
+    options = AttemptOptions(timeout_stage_index=timeout_stage_index)
+
+    driver.send_event(ExpediteInputs("run", BitMap([0]), "probe", options))
+    driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
+    driver.advance_time(0.2)
+
+    assert [task.stage_count for task in driver.list_messages(RunTask)] == [expected_count]
+
+
+def test_pool_with_a_detached_executor_is_not_split_for_its_last_inputs(pools):
+    pool = pools[1]
+    pool.context.is_out_of_inputs = True
+    assert pool.build_bounds().task_count == 0
+
+    pool.detach_executor(pool.executors[0])
+
+    assert pool.build_bounds().task_count == math.inf

@@ -42,6 +42,9 @@ class _ExecutorTotals:
     cpu_s: float = 0.0
     # The most heap that the running task has needed.
     task_heap_bytes: int = 0
+    # The longest step of its first task.
+    first_step_s: float = 0.0
+    is_warm: bool = False
 
 
 class PoolMonitor:
@@ -65,6 +68,8 @@ class PoolMonitor:
         self._input_count = self._output_count = 0.0
         # The longest step of the last few tasks, and that of the last few timeouts.
         self._longest_step_s = self._peak_step_s = 0.0
+        # The minimum `first_step_s` of all executors, which is therefore the cost of a warmup.
+        self._warmup_step_s: float | None = None
         self._late_output_expiry_s = -math.inf
 
     @property
@@ -97,8 +102,9 @@ class PoolMonitor:
     def is_stalled(self, executor: ExecutorState, *, expects_hangs: bool = False) -> bool:
         """Return whether the step of `executor` is far longer than those of recent tasks."""
         step_s = executor.step_s
+        warmup_s = 0.0 if self._totals[executor].is_warm else self._warmup_step_s or 0.0
         if not (
-            step_s > max(_MIN_EXPECTED_STALL_S, STALL_FACTOR * self._longest_step_s)
+            step_s > max(_MIN_EXPECTED_STALL_S, STALL_FACTOR * max(self._longest_step_s, warmup_s))
             and executor.is_ready
             and executor.status.activity < len(self._stages)
         ):
@@ -146,6 +152,10 @@ class PoolMonitor:
         self.counters.batch_count += done.call_count
         self._longest_step_s *= _LONGEST_STEP_DECAY
         totals = self._totals[executor]
+        if done.call_count and not totals.is_warm:
+            totals.is_warm = True
+            step_s, warmup_s = max(totals.first_step_s, executor.step_s), self._warmup_step_s
+            self._warmup_step_s = step_s if warmup_s is None else min(warmup_s, step_s)
         heap_bytes, totals.task_heap_bytes = max(totals.task_heap_bytes, done.heap_bytes), 0
         call_rows = math.ceil((done.row_count or row_count) / max(1, done.call_count))
         if self._is_batched:
@@ -178,6 +188,8 @@ class PoolMonitor:
         if executor.is_ready and executor.status.activity < len(self._stages):
             self._longest_step_s = max(self._longest_step_s, executor.step_s)
             self._peak_step_s = max(self._peak_step_s, executor.step_s)
+            if not (totals := self._totals[executor]).is_warm:
+                totals.first_step_s = max(totals.first_step_s, executor.step_s)
             self.counters.step_count += not self._is_concurrent
 
     def remove_executor(self, executor: ExecutorState) -> None:

@@ -356,7 +356,8 @@ class Pool(ABC):
         period_s = max(_MIN_RECOVERY_PERIOD_S, 2 * self.monitor.meter.start_s)
         self._executor_limit.decrease_limit(len(self.executors), self.context.now_s, period_s)
         if slot_count := self.layout.slot_count:
-            text = f"memory is short: {len(self.executors)} of {slot_count} slots are in use"
+            used_count = len({executor.slot_index for executor in self.executors})
+            text = f"memory is short: {used_count} of {slot_count} slots are in use"
             self.context.add_log(LogRecord(stage=self.stages[0].name, text=text))
 
     def is_worker_idle(self) -> bool:
@@ -494,6 +495,9 @@ class Pool(ABC):
         task = RunTask(self.context.generate_id(), segments, row_count)
         if flow.running_limits:
             task.stage_count = self._required_stage_count
+        if segments[0].is_suspect:
+            # The `row_key` of a failure depends on the fusion, so the plan splits no suspect.
+            task.stage_count = task.stage_count or len(self.stages)
         if flow.expedited_ids:
             ids = flow.expedited_ids.intersection([segment.attempt_id for segment in segments])
             task.is_retry = bool(ids)

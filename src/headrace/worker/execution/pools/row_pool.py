@@ -102,6 +102,8 @@ class RowPool(Pool):
     def build_bounds(self) -> StageBounds:
         split_count, split_share = self.monitor.find_split()
         may_split = self.is_ending and not any(s.is_ordered for s in self.context.stages)
+        # A stalled call is no computation that further executors could share.
+        may_split &= not (self.detached or self.suspects)
         task_count = self.queue.row_count + self.count_calls(self.executors)
         return replace(
             super().build_bounds(),
