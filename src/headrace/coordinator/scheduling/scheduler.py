@@ -324,17 +324,14 @@ class Scheduler:
             self.grant_lease(worker_id, positions)
 
     def _expedite_lost_inputs(self) -> None:
-        """Lease lost inputs to healthy workers, which start them before their backlogs.
-
-        They stay ordinary, because overtaking a running input would lengthen its exposure.
-        """
+        """Lease lost inputs to healthy workers, which start them before their backlogs."""
         positions, self._lost = self._lost & self._leases.available, BitMap()
         self._recovering |= positions
         candidates = self._demand.list_successful_workers(RECOVERY_WORKER_COUNT)
         worker_ids = list(filterfalse(self._speculator.is_silent, candidates))
         for index, worker_id in enumerate(worker_ids[: len(positions)]):
             share = positions[index :: len(worker_ids)][: self.max_lease_count]
-            self.retry_inputs(worker_id, share, "ordinary")
+            self.retry_inputs(worker_id, share, "recovered")
 
     def _lease_copies(self) -> None:
         starved_ids = self._demand.list_starved_workers()

@@ -175,7 +175,7 @@ class Dataflow:
         self.unsplit_positions: set[int] = set()
         # Those whose stored parts it ignores, because two attempts have failed to read some.
         self.uncached_positions: set[int] = set()
-        # The attempts whose role is not "ordinary".
+        # The attempts whose role is not "ordinary", and for "recovered" only until they have rows.
         self.expedited_ids: set[int] = set()
         # Each `AttemptOptions.renewal_id` that has named this worker, and whether one is new.
         self.renewal_ids: set[int] = set()
@@ -304,6 +304,8 @@ class Dataflow:
                 continue
             if stage_index > self.first_user_index:
                 attempt.is_started = True
+                if attempt.role == "recovered":  # More credit would delay the older inputs.
+                    self.expedited_ids.discard(attempt.attempt_id)
             if attempt.options and segment.row_count and attempt.skips_stage(stage_index):
                 self.release_segments([segment])
                 segment.row_count, segment.size_bytes, segment.block = 0, 0, NO_BLOCK
