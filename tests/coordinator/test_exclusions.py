@@ -75,9 +75,9 @@ def test_separate_faults_of_the_last_worker_fail_no_job(has_output):
     cluster = start_working_job("a")
     for _ in range(8 if has_output else 3):
         measure_exclusion(cluster, "a")
+        cluster.advance_time(OUTAGE_TIMEOUT_S, step_s=20)
         if has_output:
             deliver_output(cluster, "a")
-        cluster.advance_time(OUTAGE_TIMEOUT_S, step_s=20)
 
     assert cluster.get_status().state == "running"
 
@@ -86,24 +86,49 @@ def test_status_names_the_fault_while_the_last_worker_is_excluded():
     cluster = start_working_job("a")
     cluster.send_message("a", FAULT)
 
-    status = cluster.get_status()
-    assert status.is_waiting
-    assert "worker a is excluded for another 30 s: the disk is full" in status.message
+    for remaining_s in (30, 25):
+        status = cluster.get_status()
+        assert status.is_waiting
+        assert f"a is excluded for another {remaining_s} s: the disk is full" in status.message
+        cluster.advance_time(5)
 
 
-@pytest.mark.parametrize(("has_worked", "expected_state"), [(False, "failed"), (True, "running")])
+@pytest.mark.parametrize(
+    ("kind", "expected_state"), [("unknown", "failed"), ("full_disk", "running")]
+)
 def test_fault_before_the_first_output_fails_the_job_unless_its_stage_has_worked(
-    has_worked, expected_state
+    kind, expected_state
 ):
     cluster = start_cluster(100, "a")
-    cluster.send_message("a", control.ReportFault(RUN_ID, "no space", 3, has_worked=has_worked))
+    cluster.send_message("a", control.ReportFault(RUN_ID, "no space", 3, kind))
 
     assert cluster.get_status().state == expected_state
 
 
-def test_permanent_fault_of_the_last_worker_fails_the_job_at_once():
+def test_job_fails_if_a_fault_recurs_after_a_few_outputs_of_every_retry():
     cluster = start_working_job("a")
-    cluster.send_message("a", control.ReportFault(RUN_ID, "wrong row count", MODEL_INDEX, True))
+    for _ in range(int(OUTAGE_TIMEOUT_S / 30)):
+        measure_exclusion(cluster, "a")
+        deliver_output(cluster, "a")
+
+    cluster.send_message("a", FAULT)
+
+    assert cluster.get_status().state == "failed"
+
+
+def test_fault_of_the_job_fails_it_although_its_workers_have_it_minutes_apart():
+    cluster = start_working_job("ab")
+    for worker_id in "ab":
+        cluster.advance_time(300, step_s=10)
+        cluster.send_message(worker_id, control.ReportFault(RUN_ID, "a shard changed", 0, "job"))
+
+    assert cluster.get_status().state == "failed"
+
+
+@pytest.mark.parametrize("kind", ["unfit", "job"])
+def test_fault_that_is_no_outage_fails_the_job_at_once_on_its_last_worker(kind):
+    cluster = start_working_job("a")
+    cluster.send_message("a", control.ReportFault(RUN_ID, "wrong row count", MODEL_INDEX, kind))
 
     assert cluster.get_status().state == "failed"
 

@@ -448,7 +448,8 @@ class Coordinator:
         """Return the next job of each table, and note for each job why it would get no worker."""
         jobs = [job for job in self._queue.unfinished_jobs.values() if job.admission]
         for job in jobs:
-            job.wait_reason = _OTHER_JOBS if offers else ""
+            has_offer = any(job.job_id not in offer.excluded_job_ids for offer in offers)
+            job.wait_reason = _OTHER_JOBS if has_offer and len(jobs) > 1 else ""
             if self._time_s < job.earliest_open_s:
                 job.wait_reason = _RESUBMISSIONS
             elif job.is_admitting and job.has_started:

@@ -200,7 +200,7 @@ class Run:
         self._delivery = DeliveryMonitor(self._membership)
         self._unserved = UnservedStages(job, self._membership, self._expects_worker)
         if snapshot.committed_count:
-            self._unserved.record_output()
+            self._unserved.record_output(time_s)
         # The drained workers that await `AllowExit`.
         self._exiting_ids: set[str] = set()
         # Every remaining input has waited for a larger worker, and may now be running on one.
@@ -568,20 +568,23 @@ class Run:
 
     def _exclude_differing_workers(self, time_s: float) -> None:
         for spec, fault in self.agreement.take_worker_faults():
-            self._handle_fault(spec, control.ReportFault(self.run_id, fault, None, True), time_s)
+            self._handle_fault(spec, control.ReportFault(self.run_id, fault, None, "unfit"), time_s)
 
     def _handle_fault(self, spec: WorkerSpec, report: control.ReportFault, time_s: float) -> None:
         index = len(self._spec.stages) - 1 if report.stage_index is None else report.stage_index
-        if report.has_worked:
+        if report.kind == "full_disk":
             self._job.exclusions.working_indexes.add(index)
-        may_be_outage = index in self._job.exclusions.working_indexes and not report.is_permanent
+        has_worked = index in self._job.exclusions.working_indexes
+        may_be_outage = has_worked and report.kind in ("unknown", "full_disk")
         self._exclude_worker(spec, report.message, time_s, index, is_expected=may_be_outage)
+        if report.kind == "job":
+            self._job.exclusions.cancel_expiry(spec.worker_id)
         self._unserved.record_fault(spec, may_be_outage=may_be_outage)
 
     def _record_upload(self, worker_id: str, time_s: float) -> None:
         self._partitions.record_upload(worker_id)
         self._delivery.record_upload(worker_id, time_s)
-        self._unserved.record_output()
+        self._unserved.record_output(time_s)
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
         bundle = report.bundle

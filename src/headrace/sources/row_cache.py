@@ -16,6 +16,8 @@ MAX_SIZE_BYTES = 8 * GIB
 class ScatteredRowsError(StoreAccessError):
     """An evicted file is needed again, so reading would take quadratic time."""
 
+    is_permanent = True
+
 
 class RowCache:
     """A temporary database on local disk. It uses 2 MB of memory, and ends with its process."""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from headrace.memory.ledger import Ledger
 from headrace.protocol.messages.control import (
     Admission,
+    FaultKind,
     Peer,
     ReportFault,
     RunMessage,
@@ -90,14 +91,5 @@ class RunContext:
     def add_log(self, record: LogRecord) -> None:
         self.logs.append(replace(record, worker_id=self.spec.worker_id))
 
-    def report_fault(
-        self,
-        message: str,
-        stage_index: int,
-        *,
-        is_permanent: bool = False,
-        has_worked: bool = False,
-    ) -> None:
-        self.send_to_coordinator(
-            ReportFault(self.run_id, message, stage_index, is_permanent, has_worked)
-        )
+    def report_fault(self, message: str, stage_index: int, kind: FaultKind) -> None:
+        self.send_to_coordinator(ReportFault(self.run_id, message, stage_index, kind))

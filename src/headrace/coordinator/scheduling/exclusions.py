@@ -45,6 +45,10 @@ class Exclusions:
             expiry_s = min(exclusion.expiry_s, time_s + _MIN_DURATION_S)
             self._exclusions[worker_id] = exclusion._replace(expiry_s=expiry_s)
 
+    def cancel_expiry(self, worker_id: str) -> None:
+        """A fault of the job fails it once all workers have had it, so none may return."""
+        self._exclusions[worker_id] = self._exclusions[worker_id]._replace(expiry_s=math.inf)
+
     def get_fault(self, worker_id: str) -> str | None:
         return self._exclusions[worker_id].fault if worker_id in self else None
 

@@ -36,7 +36,7 @@ class UnservedStages:
         self._faults: list[_Fault] = []
         self._never_served_stages = [] if job.is_recovered else membership.stages
         self._deadline_s = math.inf
-        # Since the latest durable output: for how long retries have failed, and the last failure.
+        # Since the latest recovery: for how long retries have failed, and the last failure.
         self._outage_s, self._failure_s = 0.0, math.inf
 
     def add_worker(self, spec: WorkerSpec, time_s: float) -> None:
@@ -51,10 +51,12 @@ class UnservedStages:
             reports = enumerate(heartbeat.stages[:-1])
             working_indexes.update(index for index, item in reports if item.counters.output_rows)
 
-    def record_output(self) -> None:
+    def record_output(self, time_s: float) -> None:
         """Note that all stages have worked, because rows have become durable."""
         self._job.exclusions.working_indexes.update(range(len(self._membership.stages)))
-        self._outage_s, self._failure_s = 0.0, math.inf
+        # A fault that one input causes recurs in every retry, after the outputs of a few others.
+        if time_s > self._failure_s + _MAX_RETRY_S:
+            self._outage_s, self._failure_s = 0.0, math.inf
 
     def record_fault(self, spec: WorkerSpec, *, may_be_outage: bool) -> None:
         """Take a worker that has just been excluded for a fault that other workers may share."""

@@ -12,7 +12,14 @@ from typing import Any
 
 import numpy as np
 
-from headrace.errors import ManifestError, MediaError, StageContractError, StorageError
+from headrace.errors import (
+    ConfigurationError,
+    ManifestError,
+    MediaError,
+    StageContractError,
+    StorageError,
+    TableError,
+)
 from headrace.executor.failures.tracebacks import RemoteError
 from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ATTEMPT, StatusCell
 from headrace.storage.failures import StoreAccessError
@@ -41,6 +48,12 @@ def is_input_fault(error: BaseException) -> bool:
 def is_job_fault(error: BaseException) -> bool:
     """Return whether `error` is a fault of the worker or the job, which no input can cause."""
     return isinstance(error, StoreAccessError | ManifestError | StageContractError)
+
+
+def is_permanent_fault(error: BaseException) -> bool:
+    """Return whether the job itself causes `error`, so that no worker can recover from it."""
+    job_types = (ConfigurationError, ManifestError, StageContractError, TableError)
+    return isinstance(error, job_types) or getattr(error, "is_permanent", False) is True
 
 
 def may_be_transient(error: BaseException) -> bool:

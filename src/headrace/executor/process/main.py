@@ -11,7 +11,8 @@ from typing import NoReturn, Protocol
 import cloudpickle  # noqa: F401
 import numpy.random  # noqa: F401
 
-from headrace.errors import HeadraceError, StageContractError
+from headrace.errors import HeadraceError
+from headrace.executor.failures.classification import is_permanent_fault
 from headrace.executor.failures.tracebacks import format_traceback
 from headrace.executor.process.allocator import postpone_full_collections, retain_large_blocks
 from headrace.executor.process.context import ExecutorContext, sanitize_text
@@ -88,11 +89,10 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         message = f"stage {context.stage_name!r} raised {type(error).__name__}: {error}"
         is_missing_file = isinstance(error, FileNotFoundError)
         may_be_outage = context.network.may_be_outage(error) and not is_missing_file
-        is_permanent = isinstance(error, StageContractError)
         fault = ExecutorFault(
             sanitize_text(message),
             may_be_outage,
-            is_permanent=is_permanent,
+            is_permanent=is_permanent_fault(error),
             is_disk_full=isinstance(error, StoreFullError),
         )
         context.channel.send(fault)

@@ -32,6 +32,7 @@ SHARE_GRACE_S = 8.0
 MAX_UNREQUESTED_ROW_SHARE, MAX_ROW_SHARE = 1 / 256, 1 / 8
 
 # Every role but "ordinary" overtakes queued inputs.
+# recovered: a lost input. It starts at once, and then waits for older ones like any other.
 # isolated: the attempt shares no batch.
 # probe:    it is isolated, and starts again if it fails in an executor that may be broken.
 # canary:  it starts again like a probe. Its input is committed, so its output is discarded.
@@ -39,7 +40,7 @@ MAX_UNREQUESTED_ROW_SHARE, MAX_ROW_SHARE = 1 / 256, 1 / 8
 # repeated_replay: a further run of a replay, which shows the columns that are random.
 # fresh_replay:    the same in new executors: see `AttemptOptions.renewed_worker_ids`.
 CanaryRole = Literal["canary", "replay", "repeated_replay", "fresh_replay"]
-AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", CanaryRole]
+AttemptRole = Literal["ordinary", "recovered", "urgent", "isolated", "probe", CanaryRole]
 CANARY_ROLES = frozenset(get_args(CanaryRole))
 REPLAY_ROLES = CANARY_ROLES - {"canary"}
 # A canary that is "empty" had no output rows, so it may not have reached the later stages.
@@ -228,16 +229,20 @@ class ReportObservations(RunMessage):
     accepted: list[Observation] = []
 
 
+# unknown:   it may be an outage, if the stage has worked on any worker.
+# full_disk: it is one. The stage has worked until then, although it may have had no output yet.
+# unfit:     the worker's files or memory do not suit the job, which does not wait for a repair.
+# job:       the pipeline, manifest or table is at fault. Another try would only delay the failure.
+FaultKind = Literal["unknown", "full_disk", "unfit", "job"]
+
+
 class ReportFault(RunMessage):
     """This worker cannot take part in the run, for a reason that is no input's fault."""
 
     message: str
     # The stage that has failed, if it is a single one.
     stage_index: int | None = None
-    # The cause is the pipeline or the worker's configuration, so the job awaits no recovery.
-    is_permanent: bool = False
-    # The stage has worked until its disk became full, although it may have had no output yet.
-    has_worked: bool = False
+    kind: FaultKind = "unknown"
 
 
 class AnnounceDrain(RunMessage):

@@ -187,5 +187,5 @@ class OversizeReporter:
             f"take {format_size(ledger.budget_bytes - ledger.capacity_bytes)}. Raise the worker's "
             f"memory. {_SPARSE_ALLOCATION_ADVICE}.",
             request.pool.stage_index,
-            is_permanent=True,
+            "unfit",
         )

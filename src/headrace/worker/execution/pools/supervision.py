@@ -470,7 +470,7 @@ class Supervision:
     def _count_fault(self, pool: Pool, executor: ExecutorState, fault: ExecutorFault) -> None:
         message = fault.message
         if fault.is_permanent:
-            self._context.report_fault(message, pool.stage_index, is_permanent=True)
+            self._context.report_fault(message, pool.stage_index, "job")
             return
         if pool.executors and not (executor.is_ready or pool.layout.slot_count):
             # The copies may have exhausted something that the plan does not see, such as a device.
@@ -490,7 +490,9 @@ class Supervision:
         # Fetch and write have already retried whatever a retry can cure.
         if pool.fault_count >= _MAX_FAULT_COUNT or not (pool.runs_user_code or fault.is_crash):
             has_worked = fault.is_disk_full and pool.counters.batch_count > 0
-            self._context.report_fault(message, pool.stage_index, has_worked=has_worked)
+            self._context.report_fault(
+                message, pool.stage_index, "full_disk" if has_worked else "unknown"
+            )
 
     def _remove_from_pool(
         self, executor: ExecutorState, exit_status: ExecutorStatus | None = None
