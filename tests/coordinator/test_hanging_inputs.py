@@ -68,3 +68,16 @@ def test_short_outage_that_hangs_an_input_and_its_copy_creates_no_entry():
         cluster.report_failure(worker_id, 1, kind="timeout", error_type="TimeoutError")
 
     assert cluster.table.errors == {}
+
+
+def test_first_timeout_in_a_doubtful_executor_does_not_prolong_the_job():
+    stages = [replace(stage, timeout_s=TIMEOUT_S) for stage in STAGES]
+    cluster = start_cluster(2, "a", stages=stages)
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    cluster.request_lease("a", 1)
+
+    for index in range(4):
+        cluster.advance_time(TIMEOUT_S, step_s=0.5)
+        cluster.report_failure("a", 1, kind="timeout", is_executor_healthy=index > 0)
+
+    assert [entry.attempt_count for entry in cluster.table.errors.values()] == [4]

@@ -78,6 +78,8 @@ class FailureRecord(Struct, gc=False):
     counted: tuple[CountedFailure, ...] = ()
     # Its latest failures in a row whose executors may have been broken.
     unhealthy_count: int = 0
+    # The start of its first timeout, if only a doubt about that executor kept it from counting.
+    hang_start_s: float = math.inf
     # Whether its latest attempt must not decide, because its calls could not wait in place.
     lacks_timeout: bool = False
     # For how long that attempt could wait for the next window of a quota.

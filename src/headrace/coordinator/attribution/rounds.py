@@ -502,8 +502,12 @@ class StageRounds:
                 and failure.worker_id not in self.breaker.failed_checks
                 and not record.split_running_rows(failure)
             ):
-                inputs.count_failure(record, CountedFailure(failure, time_s - call_s, time_s))
+                is_first_hang = call_s and not counted
+                start_s = min(time_s - call_s, record.hang_start_s if is_first_hang else time_s)
+                inputs.count_failure(record, CountedFailure(failure, start_s, time_s))
             else:
+                if call_s and is_stage_up and not failure.is_executor_healthy:
+                    record.hang_start_s = time_s - call_s
                 inputs.waiting.add(position)
 
     def _set_state(self, state: CircuitState, time_s: float) -> None:
