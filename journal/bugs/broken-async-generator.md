@@ -8,4 +8,6 @@
 
 **Not attempted.** No row is wrong, and no valid input gets an entry.
 
-**Test.** `tests/known_issues/test_broken_async_generator.py`.
+**Test.** `tests/end_to_end/test_broken_async_generator.py`.
+
+**Fixed later** ([escalation](../escalation.md)). A row at which an input has failed three times no longer counts as a move. The job stops after 8 to 12 s, and the test is in `tests/end_to_end/`.

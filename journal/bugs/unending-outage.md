@@ -9,4 +9,4 @@
 
 **Attempt.** Closing the circuit only without held inputs stopped the first job after 606 s in one run, but not a `map` that fails at each input's last row. It was not kept.
 
-**Test.** None. `tests/known_issues/test_broken_async_generator.py` shows a short form of the first cause.
+**Test.** `tests/known_issues/test_undecided_inputs.py`, for the first cause.

@@ -115,6 +115,14 @@ def test_entry_is_final_only_if_other_workers_have_survived(worker_count, is_ret
     assert cluster.harness.table.errors[0].is_retryable == is_retryable
 
 
+def test_losses_after_merely_similar_times_give_a_retryable_entry():
+    cluster = ChurnCluster(4, 1, input_s=40, fatal_delays_s={0: itertools.cycle([8, 9])})
+
+    cluster.run_job(200)
+
+    assert (cluster.fatal_count, cluster.harness.table.errors[0].is_retryable) == (5, True)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_fatal_input_is_found_under_churn(seed):

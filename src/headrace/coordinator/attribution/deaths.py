@@ -24,9 +24,10 @@ from headrace.protocol.messages.status import InputLosses, LostAttempts
 SMALL_GROUP_SIZE = 8
 _GROUPING_LOSS_COUNT, _ISOLATION_LOSS_COUNT = 2, 3
 # An entry needs this many losses in isolation, of which the last two came equally long after their
-# start, within the tolerance. Without that agreement it needs the larger number.
+# start, within the tolerance. Without that agreement it needs the larger number. The entry is final
+# only within the given share of the tolerance.
 _FATAL_LOSS_COUNT, _IRREGULAR_LOSS_COUNT = 2, 6
-_TOLERANCE_S, _TOLERANCE_SHARE = 1.0, 0.1
+_TOLERANCE_S, _TOLERANCE_SHARE, _FINAL_SHARE = 1.0, 0.1, 0.25
 # Losses are explained if the base rate causes as many with at least this probability.
 _SIGNIFICANCE = 0.001
 # The number of workers on which an attempt outside of isolation is assumed to have rows.
@@ -232,16 +233,18 @@ class DeathLog:
         attempts = [loss for loss in losses if loss.is_isolated]
         confirmed = [loss for loss in attempts if _is_confirmed(loss, record, time_s)]
         durations_s = [loss.duration_s for loss in confirmed[-2:]] or [0.0]
-        is_regular = min(durations_s) >= (1 - _TOLERANCE_SHARE) * max(durations_s) - _TOLERANCE_S
+        spread = (max(durations_s) - min(durations_s)) / (
+            _TOLERANCE_S + _TOLERANCE_SHARE * max(durations_s)
+        )
         min_count = _FATAL_LOSS_COUNT + bool(record.has_shared_losses or record.failed_bytes)
         if (
-            len(confirmed) >= (min_count if is_regular else _IRREGULAR_LOSS_COUNT)
+            len(confirmed) >= (min_count if spread <= 1 else _IRREGULAR_LOSS_COUNT)
             and confirmed[-1].death.survivor_count is not None
             and not base_rate.explains_losses(len(confirmed), attempts)
         ):
             record.report, record.attempt_count = build_loss_report(position), len(losses)
             has_survivors = bool(confirmed[-1].death.survivor_count) and not record.failed_bytes
-            record.is_retryable = not (is_regular and has_survivors)
+            record.is_retryable = spread > _FINAL_SHARE or not has_survivors
             self._context.rejected.append(record)
             # It stays in `_repeated` and in its deaths, so that they never join the base rate.
             for subset in (self._lost, self._tracked, self.isolated):
