@@ -169,3 +169,23 @@ def test_deaths_before_a_stored_part_do_not_excuse_a_fatal_input():
     cluster.run_job(200)
 
     assert (list(cluster.harness.table.errors), cluster.fatal_count) == ([0], 2 + 5)
+
+
+def test_suspect_awaits_no_confirmation_that_cannot_decide():
+    cluster = start_cluster(2, "")
+    for worker_id in "abc":
+        cluster.connect_worker(worker_id)
+        assert cluster.request_lease(worker_id, 1) == [0]
+        cluster.disconnect_worker(worker_id)
+    cluster.connect_worker("d")
+    cluster.connect_worker("e")
+    assert (cluster.request_lease("d", 1), cluster.request_lease("e", 1)) == ([0], [1])
+    cluster.send_message("e", control.ReturnInputs(RUN_ID, cluster.held.pop("e"), "d"))
+    cluster.disconnect_worker("d")
+    cluster.connect_worker("f")
+
+    cluster.advance_time(12, step_s=1)
+    for worker_id in "ef":
+        cluster.send_heartbeat(worker_id)
+
+    assert cluster.take_messages("e", control.ExpediteInputs)[-1].positions.min() == 0

@@ -37,8 +37,8 @@ _EXPOSED_WORKER_COUNT = 2
 _CONFIRMATION_S = 10.0
 # A worker that went silent is more likely paused or partitioned than dead.
 _SILENT_CONFIRMATION_S = 600.0
-# A suspect waits this long for the confirmation of a loss in isolation, doubling with each. It
-# exceeds the age of a bundle.
+# A suspect waits this long for a confirmation that would give it an entry, doubling with each loss.
+# It exceeds the age of a bundle.
 _DECISION_TIMEOUT_S = 60.0
 _UPDATE_INTERVAL_S = 1.0
 _MAX_DEATH_COUNT = 1024
@@ -258,7 +258,9 @@ class DeathLog:
             for loss in attempts
             if loss not in confirmed
         )
-        timeout_s = min(_DECISION_TIMEOUT_S * 2 ** (pending_count - 1), _SILENT_CONFIRMATION_S)
+        surplus_count = len(confirmed) + pending_count - min_count
+        timeout_s = min(_DECISION_TIMEOUT_S * 2**surplus_count, _SILENT_CONFIRMATION_S)
+        timeout_s = timeout_s if surplus_count >= 0 else _CONFIRMATION_S
         if pending_count and time_s < attempts[-1].death.time_s + timeout_s:
             self.delayed.add(position)
 
