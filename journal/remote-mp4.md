@@ -24,7 +24,7 @@ For a split recording there were two designs.
 | Design | Verdict |
 |---|---|
 | The parts' ranges tile the file, and each inspects its own | It would read each byte once. But a part that finds a changed set cannot withdraw the rows of later parts, which run at the same time and have already sent wrong pixels. The input would have to start again unsplit, and a retry today carries no such state: it would split again, and fail again. Not built |
-| `split_row` inspects the file once, and the parts only decode (chosen) | Right with today's retry. The store sends the file twice, and the inspection is serial |
+| `split_row` inspects the file once, and the parts only decode (chosen at first) | Right with today's retry. The store sends the file twice, and the inspection is serial |
 
 Tiling needs an attempt that can be restarted as unsplit, and a stricter check, since a part does not know which sets changed before its range.
 
@@ -47,6 +47,67 @@ requests each get that rate. `split_row` and the parts ran in one thread, as thr
   The parts are now counted from the index, and only a file that is split is inspected there. That is also the gain for the local file.
 - "A late segment reads little" no longer holds by default: at the end of 10 GB it reads 10 GB. That is why `trust_index` exists, and why a bucket gets three requests at a time.
 
+## Reading each byte once
+
+A retry can now start an input again unsplit, so the first design replaced the second. On the archive benchmark, the second had sent 2.3 to 2.6 times the bytes, in requests of 0.4 MB.
+
+**The check of a tile needs nothing stricter.** A keyframe passes if it repeats every parameter set that changed in the packets before it. Two parts both inspect the keyframe between them,
+so by induction a decoder that starts there has the sets of a full decode. Picture order counts are compared between consecutive keyframes, and each such pair lies in one tile.
+
+An unsplit decode cannot withdraw a row, so its inspection runs 48 packets ahead, which is as far as a join can affect earlier frames. With `frame_count` it inspects first, because the spacing depends on all frames.
+
+| How a part gets its packets | Verdict |
+|---|---|
+| FFmpeg's demuxer, on the original header | Each part reads the index again, about 1 KB per second of video: a fifth of the bytes of a 5-hour file, and more than the data of a part of 0.5 s (calculated) |
+| A header whose sample tables are cut to the part | It keeps the demuxer, but must rewrite six tables and the edit list. Not built |
+| **The offsets from the index, and a header of 1 KB without samples** | One pass inspects and decodes. The first packet is still demuxed, to check the table. If the header gives another decoder configuration, as for AV1, the part opens the file |
+
+### What each change gains
+
+3 minutes of 1080p in 94 MB at 2 frames/s, in 4 parts on one thread. The store is simulated, with 50 ms and 100 MB/s per request. One run each; all pixels were equal. The waits are those of the decoder's thread.
+
+| | Requests | Bytes | Wait for the split | All waits |
+|---|---|---|---|---|
+| Before, in its 43 parts | 755 | 2.39× | 1.14 s | 39.0 s |
+| **Now** | **23** | **1.007×** | **0.11 s** | **0.33 s** |
+| Without loading the header in two requests | 37 | 1.008× | 0.81 s | 1.03 s |
+| Without a part's own header | 28 | 1.031× | 0.11 s | 0.73 s |
+| Without requesting blocks ahead | 23 | 1.007× | 0.11 s | 2.09 s |
+
+Planning a recording of 5 hours took 4.2 CPU seconds, mostly to round the time of each frame. With a vectorized filter of the candidates it takes 1.7 s, and the parts' rows have 15 MB.
+
+### Damage
+
+A part that meets damage would ask for an unsplit decode, which reaches the damage on one core and then decodes everything before it again, in full. Instead the part inspects the packets up to
+the last IDR picture, and decodes in full from there, which fails exactly where a full decode does. With damage in the middle of the same file, the entry takes 14.5 CPU seconds and 1.17 times the bytes,
+against 45.7 s and 2.01 times without that proof, and 34.6 s before. Open GOPs and other codecs still take the long way: dropping the leading pictures of an open GOP could itself look like damage.
+
+### Whole jobs
+
+`python -m benchmarks.archive` with natural footage, on a shared Xeon machine whose other cores were busy. MinIO and its proxy had cores of their own. Every row was verified.
+
+| Workers | Video | Efficiency before (226379c) | After | Bytes; mean request, after |
+|---|---|---|---|---|
+| 2 × 2 cores, three alternating pairs | 32 minutes | 0.70, 0.76, 0.71 | 0.85, 0.87, 0.89 | 1.01 to 1.06×; 3.3 to 4.3 MB |
+| 2 × 2 cores, one run of 526 s | 3.5 hours, with a recording of an hour | | 0.942 | 1.01×; 4.4 MB |
+| 1 × 5 cores, one run of 153 s | 84 minutes | | 0.924 | 1.01×; 3.9 MB |
+
+The target of 0.96 is missed. The roofline is the bare decoder, of whose time FFmpeg has 97.6%. The 5.8 points of the long run went to:
+
+| Points | Cause | Remedy |
+|---|---|---|
+| 1.6 | The supervisors, 3.2% of a core each. By py-spy, a third is the tick of 10 Hz, and 11% planning alone | Plan less often when nothing has changed. Not built |
+| 1.0 | About 5 s without decoding: 2.6 s until the workers get the job, 1 s to start executors, and 1.7 s for the last upload and commit | It vanishes in a long job |
+| 1.0 | Other idle time: one round trip at the start of each part, three more for each input, and the tail | Request the next part's first block early, which needs an executor to know its next task. Not built |
+| 2.2 | The rest: executors of the models and the writer, the coordinator, the kernel, and the decoders' own reads and output | |
+
+### Wrong guesses
+
+- A reference before and after a job seemed enough. On a shared host the two differed by up to 23%, so the benchmark now pauses the job every 4 s for a slice of the bare decoders.
+- The benchmark's damage seemed to go undetected once. It was in a GOP of 5 frames without a selected one, which nothing decodes.
+- The first packet's display orientation seemed to be in effect for every part. If an edit list hides that frame, it is not, and parts gave mirrored frames. Such a file now has no plan.
+- Larger blocks of rows seemed to be the way to relieve the supervisor. With an age of 1 s instead of 0.25 s, its share was 1.8% against 1.9%: its ticks dominate.
+
 ## Tests
 
-`tests/media/test_long_videos.py`, `tests/storage/test_reader.py`
+`tests/media/test_long_videos.py`, `tests/media/test_sampling.py`, `tests/media/test_damage_in_parts.py`, `tests/storage/test_reader.py`
