@@ -5,8 +5,9 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from headrace.coordinator.attribution.records import FailureRecord
 from headrace.protocol.messages import control
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, FailedInput, Failure
 from tests.support.coordinator_harness import STAGES, start_cluster
 
 TIMEOUT_S = 5
@@ -81,3 +82,20 @@ def test_first_timeout_in_a_doubtful_executor_does_not_prolong_the_job():
         cluster.report_failure("a", 1, kind="timeout", is_executor_healthy=index > 0)
 
     assert [entry.attempt_count for entry in cluster.table.errors.values()] == [4]
+
+
+@pytest.mark.parametrize(("row_index", "expected_key"), [(11, 0), (12, 77)])
+def test_timeout_has_the_key_of_an_uncounted_timeout_at_the_same_row(row_index, expected_key):
+    first = Failure(
+        kind="timeout",
+        stage="model",
+        error_type="TimeoutError",
+        message="",
+        row_key=0,
+        row_index=11,
+    )
+    record = FailureRecord(FailedInput(position=1, input_id="1", uri="", failure=first))
+
+    second = replace(first, row_key=77, row_index=row_index)
+
+    assert record.find_row_key(second) == expected_key

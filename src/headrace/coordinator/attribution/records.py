@@ -132,6 +132,11 @@ class FailureRecord(Struct, gc=False):
             for earlier, *_ in self.list_counted(failure.stage):
                 if (earlier.row_key or is_fatal) and earlier.row_index == failure.row_index:
                     return earlier.row_key
+            # Attempts at a hang overlap, so the previous one may still await its check.
+            previous = self.report.failure
+            is_same_row = (previous.stage, previous.row_index) == (failure.stage, failure.row_index)
+            if is_same_row and previous.kind == failure.kind == "timeout":
+                return previous.row_key
         return failure.row_key
 
 
