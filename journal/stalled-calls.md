@@ -19,6 +19,7 @@ call must also have taken twice as long as any step of the last few timeouts.
 | Calls that compute | Niceness 19, and only CPU time counts against the timeout. One call per worker keeps its priority | Wall time would give valid calls an entry. With all calls at the lowest priority, no slow valid one ends on a busy worker, so the threshold never rises |
 | A slot | It passes to a spare that has loaded | Start a replacement at once. If the device holds only one copy, its failure would exclude the worker |
 | Async stages and `fetch` | The supervisor asks old tasks what is left, twice a second | A timer in each runner. A task of 64 rows with one hang otherwise counts in full, so 8 of them block an executor |
+| A stage without `resources` that fits only once | Its executor is not detached | Detach it. The replacement then waits for memory, and a valid slow batch loses its model |
 | A full budget | The youngest call is stopped, and waits as a suspect | Wait for a timeout. The job then takes as long, but the models idle and the valid inputs commit last |
 
 ## Results
@@ -29,6 +30,7 @@ Real processes, one run each, with the six workers of a job on one core and a mo
 |---|---|---|
 | 140 hangs (2.5%), 600 s, 512 MiB | 0.977 steady, and 0.94 until the last valid input, at 954 s at most | **5 entries** after 750 s |
 | The same with 2 GiB | 0.982 steady, and 0.94 | 134 entries after 630 s, and **137** after 750 s |
+| 174 hangs (3.3%), 600 s, 2 GiB, a later commit | 0.986 steady | All within 618 s, with two attempts each. No call was stopped early |
 | 133 hangs (8.5%), 200 s, 2 GiB, a later commit | 0.949 steady | All, and the job ended within 215 s |
 | 9 spinning calls (3.6%), 30 s, 2 workers on one core | 0.912 steady | All within 137 s |
 | 8 hangs (1.3%) in a model with a slot and a load of 5 s, 90 s, 4 workers of 1 GiB | 0.841 steady | All within 83 s |
@@ -37,7 +39,11 @@ Real processes, one run each, with the six workers of a job on one core and a mo
 **The tail at 512 MiB misses one timeout and a minute.** Two attempts at each input keep 30 to 45 executors per worker stalled. Each is charged
 27.5 MiB, and about 10 fit (calculated). Only 7.5 MiB of that is private. Charging such pages by use, or suspending the executors in turn, would fit 17 to 28
 (calculated) and weaken the budget's bound, so neither is built. At 2 GiB, the simulator puts up to 54 on one worker, which is near that
-budget too; the cause of the six late entries was not traced. Spinning calls need their CPU time twice, whatever is scheduled.
+budget too. The cause of the six late entries was not traced, and the later run had none. Spinning calls need their CPU time twice, whatever is scheduled.
+
+Memory is the true limit at 512 MiB, and lost progress is not. In a simulation of 46 hangs on two such workers, with a timeout of 120 s, exactly 92 calls reached
+their timeout. Calls that were stopped earlier had run for 1,224 s, against 11,040 s. The tail was 411 s, and 26 executors need 425 s for 92 timeouts.
+Entries come late in that time, because first attempts run before second ones. Further causes are in [hang-tail.md](bugs/hang-tail.md).
 
 ## What failed
 

@@ -12,6 +12,10 @@ The model was then still loaded twice in 5 of 150 loaded runs: 8 to 26 MiB that 
 a model's initial heap now sets no leak limit, and cheap executors are stopped, twice per input, before the model is replaced for it.
 In 133 further runs it was loaded once. Before both changes it was stopped in 6 of 24 runs.
 
+A model of 768 MiB in 1,024 MiB was still loaded again under CPU contention, on Python 3.15, where the four executors leave about 4 MiB. Its inputs had been retried, so its rows were obsolete,
+and such an executor was stopped first, for 1 MiB, beside two idle ones. A model that has not grown now finishes that task too. Stalled calls and spares were suspected, but
+226379c has neither, and reloaded it in 3 of 14 runs. With the fix it was 1 of 50, in which the four executors did not fit at all.
+
 **Cost.** Those executors start again, and the downloads that they held are repeated. A large model that leaks is replaced later.
 
 **Test.** `tests/worker/test_model_eviction.py`.
