@@ -1,3 +1,5 @@
+import socket
+
 import pytest
 
 from tests.end_to_end.test_stage_state import build_rows, cluster, fail_once, run_job  # noqa: F401
@@ -13,5 +15,30 @@ def test_transient_error_of_an_ordered_class_restarts_no_input(run_job, tmp_path
             return [row]
 
     run_job(build_rows(tmp_path).flat_map(Tracker))
+
+    assert (tmp_path / "attempts").read_text() == "x"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeated call needs a new process")
+@pytest.mark.parametrize("method", ["filter", "flat_map"])
+def test_transient_error_of_a_stage_that_binds_an_address_restarts_no_input(
+    run_job,  # noqa: F811
+    tmp_path,
+    method,
+):
+    address = f"\0headrace-test-{hash(tmp_path)}"
+
+    class ExclusiveStage:
+        def __init__(self):
+            self.server = socket.socket(socket.AF_UNIX)
+            self.server.bind(address)
+
+        def __call__(self, row):
+            if row["key"] == 3:
+                fail_once(tmp_path / "failed")
+            return True if method == "filter" else [row]
+
+    run_job(getattr(build_rows(tmp_path), method)(ExclusiveStage))
 
     assert (tmp_path / "attempts").read_text() == "x"

@@ -1,7 +1,10 @@
 """Open bugs of the memory budget."""
 
+import contextlib
+import mmap
 import os
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -10,9 +13,11 @@ import psutil
 import pytest
 
 import headrace as hr
-from headrace.units import MIB
-from tests.support.clip_stages import add_model, build_clips, decode_frames, resize_frame
-from tests.support.measured_cluster import MeasuredCluster
+from headrace.errors import JobFailedError
+from headrace.units import KIB, MIB
+from tests.support.clip_stages import Model, add_model, build_clips, decode_frames, resize_frame
+from tests.support.gate_executor import map_library
+from tests.support.measured_cluster import MeasuredCluster, verify_frames
 
 BUDGET_BYTES = 512 * MIB
 
@@ -81,3 +86,57 @@ def test_model_that_nearly_fills_the_budget_restarts_no_stage_in_a_loop(tmp_path
         result.result()
 
     assert len(pids) <= 15
+
+
+@pytest.mark.xfail(
+    reason="the pages of a library pass no gate, and have a reserve only while it loads",
+    raises=AssertionError,
+    strict=False,  # The peak is sampled.
+)
+def test_first_call_of_a_library_stays_within_the_budget(tmp_path):
+    path, code_bytes = tmp_path / "library.so", 160 * MIB
+    with path.open("wb") as file:
+        file.truncate(code_bytes)
+
+    class LibraryModel:
+        def __init__(self):
+            self.library = map_library(path)
+            self.weights = np.ones(280 * MIB, np.uint8)
+
+        def __call__(self, row):
+            time.sleep(2)  # The reserve for loading libraries has expired.
+            self.library[:: mmap.PAGESIZE]
+            time.sleep(0.5)  # The sampler must see the pages.
+            return row
+
+    pipeline = hr.from_items([0]).map(LibraryModel)
+    with MeasuredCluster(BUDGET_BYTES) as cluster:
+        job = cluster.client.submit(pipeline.write_delta(tmp_path / "table"))
+        with contextlib.suppress(JobFailedError):
+            job.wait(60)
+
+        assert cluster.sampler.peak_bytes <= BUDGET_BYTES
+
+
+@pytest.mark.xfail(
+    reason="other stages are evicted for the leaked memory, which restarts their long inputs",
+    strict=False,  # The order of the evictions depends on timing.
+)
+def test_large_model_that_leaks_processes_all_inputs(tmp_path):
+    class LeakingModel(Model):
+        def __init__(self):
+            super().__init__(tmp_path, 640 * MIB)
+            self.leaked = []
+
+        def __call__(self, batch):
+            self.leaked += [np.ones(200 * KIB, np.uint8) for _ in batch["frame"]]
+            return super().__call__(batch)
+
+    clips = build_clips(4, 800, MIB, uri=__file__)
+    frames = hr.from_items(clips).fetch().flat_map(decode_frames).map(resize_frame)
+    pipeline = frames.map_batches(LeakingModel, resources={"model": 1})
+
+    with MeasuredCluster(900 * MIB) as cluster:
+        cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait(60)
+
+    verify_frames(tmp_path / "table", clips)
