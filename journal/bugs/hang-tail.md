@@ -13,6 +13,8 @@ The job now ends after 242 s, in one run on shared cores. About 18 of its execut
 The same test loaded a model with a first call of 22 s 21 times, because each new executor's warmup counted as a stall. A first call may now take twice as long as the fastest first call so far.
 The slowest would let one slow input hide later hangs. The job has 11 loads now, and takes as long (253 s against 259 s).
 
+A job with five hangs in a model of three slots ends after 278 s, and was unfinished after 422 s without the last of these changes.
+
 **Wrong guess.** Preempted calls lose little: see [stalled-calls.md](../stalled-calls.md).
 
 **Limit.** While valid or unclassified inputs remain, two timeouts decide nothing, so 24 of the 60 inputs had a third. Many hangs in an async stage remain a known issue.
