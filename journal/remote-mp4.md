@@ -84,13 +84,14 @@ against 45.7 s and 2.01 times without that proof, and 34.6 s before. Open GOPs a
 
 ### Whole jobs
 
-`python -m benchmarks.archive` with natural footage, on a shared Xeon machine whose other cores were busy. MinIO and its proxy had cores of their own. Every row was verified.
+`python -m benchmarks.archive` with natural footage, on a shared Xeon machine whose other cores were busy. MinIO and its proxy had cores of their own, except in the last row. Every row was verified.
 
 | Workers | Video | Efficiency before (226379c) | After | Bytes; mean request, after |
 |---|---|---|---|---|
 | 2 × 2 cores, three alternating pairs | 32 minutes | 0.70, 0.76, 0.71 | 0.85, 0.87, 0.89 | 1.01 to 1.06×; 3.3 to 4.3 MB |
 | 2 × 2 cores, one run of 526 s | 3.5 hours, with a recording of an hour | | 0.942 | 1.01×; 4.4 MB |
 | 1 × 5 cores, one run of 153 s | 84 minutes | | 0.924 | 1.01×; 3.9 MB |
+| 1 × 6 cores that also ran MinIO, its proxy and the samplers, at a load average of up to 82; one run of 184 s | 98 minutes | | 0.854 | 1.02×; 3.3 MB |
 
 The target of 0.96 is missed. The roofline is the bare decoder, of whose time FFmpeg has 97.6%. The 5.8 points of the long run went to:
 
