@@ -7,13 +7,7 @@ from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.samples import Sample
-from headrace.coordinator.replay.trial import (
-    CHECKED_ROW_COUNT,
-    Trial,
-    TrialContext,
-    TrialGroup,
-    Verdict,
-)
+from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.messages.job import JobSpec
@@ -25,9 +19,6 @@ _MIN_FIRST_GROUP_COUNT = 2
 # The rest of the sample runs as far as it is expected to fit in this time.
 _SECOND_GROUP_S = 10.0
 _MAX_LOSS_COUNT = 20
-# After this many losses, only the first rows are compared. A replay stores no parts, so a long
-# input may outlast every worker.
-_WHOLE_INPUT_LOSS_COUNT = 2
 # A sample that has failed waits this long for the job's own outputs to have a row.
 ROW_TIMEOUT_S = 120.0
 
@@ -161,10 +152,6 @@ class JobReplay:
         context, job = self._context, self._job
         if route := context.routes.plan_admitted_route(self._trials.start_count):
             positions = sample.list_safe_positions() or sample.positions
-            # A verdict that changes the table's pipeline needs all rows.
-            is_whole = (
-                self._is_strict or self._is_adopting or self._loss_count < _WHOLE_INPUT_LOSS_COUNT
-            )
             trial = Trial(
                 context=context,
                 route=route,
@@ -177,7 +164,6 @@ class JobReplay:
                 start_s=context.time_s - job.is_recovered * job.history.get_age("job_started"),
                 second_group_s=_SECOND_GROUP_S,
                 is_strict=self._is_strict,
-                max_row_count=None if is_whole else CHECKED_ROW_COUNT,
             )
             self._trials.add_trial(trial)
 

@@ -28,8 +28,6 @@ T = TypeVar("T")
 _Steps = Generator[None, None, T]
 _Outputs = dict[int, OutputFiles]
 
-# About one batch: the rows of each input that a trial with `max_row_count` compares.
-CHECKED_ROW_COUNT = 16
 _RETRY_INTERVAL_S = 2.0
 # A trial that waits this long also runs on another route, and then at growing intervals.
 _COPY_DELAY_S, _COPY_DELAY_FACTOR = 15.0, 4

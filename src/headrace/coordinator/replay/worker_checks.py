@@ -16,21 +16,15 @@ from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S, JobReplay
 from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.samples import RecentOutputs, Sample
-from headrace.coordinator.replay.trial import (
-    CHECKED_ROW_COUNT,
-    Trial,
-    TrialContext,
-    TrialGroup,
-    Verdict,
-)
+from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages.control import Admission
 from headrace.protocol.messages.job import WorkerSpec
 
-# A check starts with inputs that have `CHECKED_ROW_COUNT` rows, but with at most this many.
-_MAX_FIRST_GROUP_COUNT = 4
+# About one batch: a check starts with inputs that have this many rows, but with few inputs.
+CHECKED_ROW_COUNT, _MAX_FIRST_GROUP_COUNT = 16, 4
 # A check whose first inputs differ runs more of them, to tell a difference from noise.
 _SECOND_GROUP_S = 3.0
 # The storage reads the rows of a sample once for all workers, so a sample is kept this long.
