@@ -93,7 +93,7 @@ def test_job_whose_sample_is_always_lost_fails_and_commits_nothing(cluster):
     assert "lost their worker" in cluster.get_status().message
 
 
-def test_sample_that_was_lost_twice_is_compared_by_its_first_rows(cluster):
+def test_sample_that_was_lost_twice_is_still_compared_whole(cluster):
     cluster.report_bundle("a", [2, 3, 4, 5])
     row_limits = []
 
@@ -104,8 +104,23 @@ def test_sample_that_was_lost_twice_is_compared_by_its_first_rows(cluster):
         results = dict.fromkeys(request.positions, result)
         cluster.send_message(worker_id, control.ReportCanaries(RUN_ID, request.group_id, results))
 
-    assert row_limits == [None, None, 16]
+    assert row_limits == [None] * 3
     assert (cluster.get_status().state, cluster.table.committed_count) == ("succeeded", 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replay stores no parts")
+def test_job_whose_sample_outlasts_every_worker_commits(cluster):
+    cluster.report_bundle("a", [2, 3, 4, 5])
+
+    while worker_ids := [key for key, requests in cluster.canaries.items() if requests]:
+        for request in cluster.canaries.pop(worker_ids[0]):
+            result = OutputFiles(None, ()) if request.options.max_row_count else "lost"
+            results = dict.fromkeys(request.positions, result)
+            cluster.send_message(
+                worker_ids[0], control.ReportCanaries(RUN_ID, request.group_id, results)
+            )
+
+    assert cluster.get_status().state == "succeeded"
 
 
 def test_sample_that_one_worker_never_finishes_goes_to_another(cluster):
