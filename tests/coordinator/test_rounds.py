@@ -537,6 +537,33 @@ def test_job_fails_at_once_if_the_worker_that_was_expected_back_has_the_fault_to
     assert cluster.get_status().state == "failed"
 
 
+def test_input_gets_its_entry_if_its_holder_has_a_broken_earlier_stage():
+    cluster = start_cluster(3, ["broken", "healthy"])
+    cluster.passes_canaries = False
+    cluster.report_bundle("broken", cluster.request_lease("broken", 2))
+    [position] = cluster.request_lease("broken", 1)
+    cluster.report_failure("broken", position, stage="embed", success_age_s=0.0)
+    refusal = Failure(stage="decode", error_type="ValueError", message="", worker_id="broken")
+
+    while not cluster.get_status().has_ended:
+        assert cluster.time_s < 900
+        for holder_id, stage in [("healthy", "embed"), ("broken", "decode")]:
+            cluster.request_lease(holder_id, 1)
+            for position in cluster.held[holder_id].copy():
+                cluster.report_failure(holder_id, position, stage=stage, success_age_s=None)
+            for request in cluster.canaries.pop(holder_id, []):
+                hosts = request.options.hosts
+                decoder_id = hosts[1].worker_id if 1 in hosts else holder_id
+                result = refusal if decoder_id == "broken" else "done"
+                results = dict.fromkeys(request.positions, result)
+                cluster.send_message(
+                    holder_id, control.ReportCanaries(RUN_ID, request.group_id, results)
+                )
+        cluster.advance_time(0.1)
+
+    assert [entry.stage for entry in cluster.table.errors.values()] == ["embed"]
+
+
 def test_canaries_bypass_an_earlier_stage_that_is_broken_on_the_checked_worker():
     cluster = start_cluster(3, ["broken"])
     cluster.connect_worker("healthy", stage_names=["fetch", "decode", "write"])

@@ -20,8 +20,6 @@ pytestmark = pytest.mark.slow
 
 DECODER, MODEL = 0, 1
 TIMEOUT_S = 120
-# Two attempts at each of 36 spinning calls take 18 timeouts on four cores.
-DEADLINE_S = 30 * TIMEOUT_S
 
 
 class RecordingClock(Clock):
@@ -50,17 +48,17 @@ class Job:
         valid_count = sum(profile.defect is None for profile in self.scenario.inputs)
         return self._run_until(lambda: len(self._cluster.world.table.outputs) == valid_count)
 
-    def finish(self):
-        return self._run_until(lambda: self._cluster.has_succeeded)
+    def finish(self, timeout_count=10):
+        return self._run_until(lambda: self._cluster.has_succeeded, timeout_count)
 
     def count_starts(self):
         starts = [c for c in self.clock.commands if isinstance(c, StartExecutor)]
         return Counter(self.scenario.stages.index(command.stages[0]) for command in starts)
 
-    def _run_until(self, is_done):
+    def _run_until(self, is_done, timeout_count=10):
         while not is_done():
             self.clock.run_next_timer()
-            assert self.clock.now_s < DEADLINE_S
+            assert self.clock.now_s < timeout_count * TIMEOUT_S
         return self.clock.now_s
 
 
@@ -71,7 +69,8 @@ def test_more_hangs_than_fit_in_the_budget_delay_no_valid_input_until_a_timeout(
     assert job.commit_valid_inputs() < TIMEOUT_S
 
     assert any(isinstance(item, LowerPriority) for item in job.clock.commands) == is_computing
-    job.finish()
+    # Two attempts at each of 36 spinning calls take 18 timeouts on four cores.
+    job.finish(18 if is_computing else 10)
 
 
 def test_hangs_that_fit_in_the_budget_are_confirmed_beside_their_first_attempts():
