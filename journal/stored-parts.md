@@ -102,5 +102,6 @@ The first loss of a job with larger outputs repeats whole inputs.
   local file at `uri`. Size and modification time alone missed a replacement by `cp -p`, and an HTTP object without a validator now gets a nonce. For anything else that the function opens, the manual asks for a version in the row.
 - **A deletion** fenced a job that then stored parts for as long as its input ran, since only a commit noticed the fence. Reports of parts now
   cause a check every 10 s.
-- **A second job** on a table of such inputs failed, because its replay ran two whole inputs without parts and was lost 20 times. After two losses
-  it compares their first rows. Canaries still run whole.
+- **A second job** on a table of such inputs failed, because its replay ran two whole inputs without parts and was lost 20 times. Comparing only their first 16 rows
+  after two losses (9f342ad) let it finish, but a review then committed 200 rows beside 400, and another date in every row. That was reverted, so the
+  job still fails. Not tried: a replay that stores parts of its own. Canaries run whole too.
