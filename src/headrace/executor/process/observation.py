@@ -23,6 +23,9 @@ class ImportObserver:
         self._module_directory = module_directory
         # Every executor has these already, so the import of a stage would not show.
         self._seen_names = sys.modules.keys() - {"headrace", "numpy"}
+        # The executor imports it only if its plan changes, and a part that recorded it would be
+        # rejected by a run without that change.
+        self._seen_names.add("threadpoolctl")
         self._module_count = 0
 
     def take_reports(self) -> list[ModulesImported]:
