@@ -44,6 +44,9 @@ The stage now measures the interval between confirmed outages. The simulator, wh
 
 On real processes, 2 inputs of 120 rows at 50 calls per 30 s take 179 s for 144 s of windows. One invalid input beside four valid ones still takes 2.6 to 6.9 times the windows at 30 s (simulated), because its attempts and canaries use the quota.
 
+A check that started during an outage can fail after a later check has passed. That counted as a second outage: after 60 s in which all calls hung, an invalid input was granted waits of 100 s, and had no entry at 320 s.
+A timeout, or a check that finishes after a later one, now measures no interval.
+
 **A row that fails once in every process** of a `flat_map` can never be computed, and a job with no other input never ended. Refusing the stage was a wrong guess: it failed jobs that had valid inputs.
 After 14 children whose second call alone succeeds, the error is now the input's fault.
 

@@ -156,3 +156,36 @@ def test_job_does_not_wait_out_an_outage_for_a_retry_that_nobody_asked_for():
 
     assert list(cluster.table.job_errors) == [999]
     assert cluster.time_s < 60
+
+
+def report_check(cluster, worker_id, result):
+    request = cluster.canaries[worker_id].pop(0)
+    results = dict.fromkeys(request.positions, result)
+    cluster.send_message(worker_id, control.ReportCanaries(RUN_ID, request.group_id, results))
+
+
+@pytest.mark.parametrize("kind", ["timeout", "error"])
+def test_check_that_fails_after_the_end_of_an_outage_shows_no_quota(kind):
+    stages = [replace(stage, is_retried=True, timeout_s=12) for stage in STAGES]
+    cluster = start_cluster(2, "ab", stages=stages)
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    cluster.request_lease("a", 1)
+    cluster.passes_canaries = False
+    fields = TIMEOUT | {"kind": kind, "may_be_outage": True}
+    cluster.report_failure("a", 1, **fields)
+    cluster.advance_time(2)
+    report_check(cluster, "a", Failure(worker_id="a", **fields))
+    cluster.advance_time(12)
+
+    # The check on "b" started during the outage, and the one on "a" after it.
+    report_check(cluster, "a", "done")
+    report_check(cluster, "b", Failure(worker_id="b", **fields))
+    cluster.passes_canaries = True
+    for worker_id in "ab":
+        cluster.fail_held_inputs(worker_id, error_type="HTTPError", may_be_outage=True)
+    cluster.advance_time(2)
+
+    messages = [item for key in "ab" for item in cluster.take_messages(key, control.ExpediteInputs)]
+    assert {message.options.retry_timeout_s if message.options else 0 for message in messages} == {
+        0
+    }

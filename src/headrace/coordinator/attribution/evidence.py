@@ -83,16 +83,17 @@ class StageEvidence:
             count += _REFUSAL_INCREMENT if error_type in error_types else -1
             self._refusal_counts[error_type] = min(max(count, 0), _MAX_REFUSAL_COUNT)
 
-    def record_outage(self, success_time_s: float, time_s: float) -> None:
+    def record_outage(self, success_time_s: float, time_s: float, *, may_be_quota: bool) -> None:
         """Note that the stage is down, and has last worked at `success_time_s`.
 
         Only a second outage shows a quota, but before the first commit a wait delays no input.
         """
         if success_time_s == -math.inf:
             return
+        period_s = success_time_s - self.outage_start_s
         if time_s > self._outage_end_s + OUTAGE_TIMEOUT_S:
             self._period_s = 0.0
-        elif (period_s := success_time_s - self.outage_start_s) < _MAX_RETRY_TIMEOUT_S:
+        elif may_be_quota and period_s < _MAX_RETRY_TIMEOUT_S:
             self._period_s = max(self._period_s, period_s)
         self.outage_start_s, self._outage_end_s = success_time_s, time_s
         outage_s = 0.0 if self._context.canaries.outputs else time_s - success_time_s

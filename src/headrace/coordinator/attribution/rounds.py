@@ -412,7 +412,9 @@ class StageRounds:
         self._resolve_failures(check_index, is_stage_up=state in ("closed", "half_open"))
         is_refusing = len(self._refused) >= min(len(self.inputs.held), _REFUSED_COUNT)
         if state == "open" or (state is None and is_refusing):
-            self.inputs.record_outage(breaker.success_time_s, time_s)
+            # A timeout, or a check that finishes after a later one, may be from the last outage.
+            may_be_quota = self.last_failure.kind != "timeout" and start_s >= self._last_check_s
+            self.inputs.record_outage(breaker.success_time_s, time_s, may_be_quota=may_be_quota)
         if state is None and (self._has_moved or not self._runs_canaries):
             state = "half_open"
         self._has_moved, self._last_check_s = False, start_s
