@@ -73,7 +73,7 @@ def print_catalog() -> None:
 @click.option(
     "--engine",
     "engines",
-    type=click.Choice(["headrace", "ray", "daft", "pyav", "all"]),
+    type=click.Choice(["headrace", "ray", "daft", "all"]),
     multiple=True,
     default=["headrace"],
     show_default=True,

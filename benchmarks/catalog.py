@@ -11,7 +11,6 @@ from benchmarks.interfaces.commands import time_commands
 from benchmarks.interfaces.operators import time_operators
 from benchmarks.interfaces.transfers import time_exchange, time_feeding, time_output
 from benchmarks.peers.launcher import PEER_ENGINES
-from benchmarks.video import benchmark as video
 
 
 def build_catalog() -> dict[str, Benchmark]:
@@ -33,7 +32,6 @@ def build_catalog() -> dict[str, Benchmark]:
         catalog[f"paper-{budget_gb}gb"] = Benchmark(
             "paper", description, paper_sweep.CPU_COUNT, run_trial
         )
-    video_engines = ("headrace", "pyav", *PEER_ENGINES)
     return catalog | {
         "random": Benchmark(
             "untuned",
@@ -46,13 +44,6 @@ def build_catalog() -> dict[str, Benchmark]:
             "The same on 16 cores",
             16,
             partial(random_workload.run_random_workload, cpu_count=16),
-        ),
-        "h264": Benchmark(
-            "media",
-            "Decoding real 720p video",
-            video.WORKER.cpu_count,
-            video.run_video,
-            video_engines,
         ),
         "commands": Benchmark("interfaces", "Import, run() and each command", 8, time_commands),
         "output": Benchmark("interfaces", "Writing to local disk and to S3", 8, time_output),

@@ -34,6 +34,8 @@ from headrace.export.formats import FORMAT_CLASSES
 from headrace.table.maintenance.vacuum import vacuum_table
 
 ROW_COUNT, DIMENSION = 100, 512
+# Each job writes at least one file, so that one file is at most 1% of the table.
+JOB_COUNT = 100
 LANCE_SCHEMA = pa.schema(
     {
         "input_id": pa.string(),
@@ -121,8 +123,11 @@ def measure_format(client, pool, table, format_name, times_s):
     times_s["first"].append(measure_seconds(export))
     times_s["unchanged"].append(measure_seconds(export))
     paths = sorted(DeltaTable(table).file_uris(), key=os.path.getsize)
-    # Files from the middle have the typical size.
-    changed_paths = paths[len(paths) // 2 :][: max(1, round(len(paths) / 100))]
+    # Evenly spaced ranks, so that the changed files have typical sizes.
+    step = len(paths) // max(1, round(len(paths) / 100))
+    changed_paths = paths[step // 2 :: step]
+    byte_share = sum(map(os.path.getsize, changed_paths)) / sum(map(os.path.getsize, paths))
+    print(f"changing {len(changed_paths)} of {len(paths)} files, {byte_share:.2%} of the bytes")
     input_ids = [pq.read_table(path, columns=["input_id"])[0][0].as_py() for path in changed_paths]
     write_inputs(client, table, input_ids)
     vacuum_table(str(table), retention_hours=0)
@@ -157,7 +162,8 @@ def main():
         ProcessPoolExecutor(core_count, multiprocessing.get_context("spawn")) as pool,
     ):
         table = Path(directory, "table")
-        write_inputs(cluster.client, table, range(input_count))
+        for input_ids in np.array_split(np.arange(input_count), JOB_COUNT):
+            write_inputs(cluster.client, table, input_ids)
         list(pool.map(time.sleep, [1] * core_count))  # The start of the processes is not timed.
         print(f"{len(DeltaTable(table).file_uris())} files, {core_count} cores", flush=True)
         for format_name in options.formats:

@@ -77,7 +77,7 @@ def measure_start(case, manifest_path, table_path):
     (sampler := threading.Thread(target=sample_memory, daemon=True)).start()
     start_s, start_cpu_s = time.monotonic(), measure_cpu_time()
     with closing(RunStorage("job", spec, threading.Event())) as storage:
-        snapshot = storage.load_snapshot()
+        snapshot = storage.open_table(0).load_snapshot()
         open_s, cpu_s = time.monotonic() - start_s, measure_cpu_time() - start_cpu_s
     stop.set()
     sampler.join()

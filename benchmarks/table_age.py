@@ -35,7 +35,7 @@ from headrace.table.commit.preparation import PreparedTable
 from headrace.table.delta.actions import build_schema_string
 from headrace.table.delta.layout import build_data_path
 from headrace.table.delta.table_store import TableStore
-from headrace.table.index.parts import update_index
+from headrace.table.index.sstables import update_index
 from headrace.table.maintenance import upkeep
 from headrace.table.writing.bundles import build_bundle
 

@@ -44,6 +44,19 @@ On real processes, the rotation and the six kills above end in time and without 
 - **That alone fixes it.** It then killed 32: cleared deaths had joined the base rate, and excused the same input. They stay outside it now, and an input that runs alone goes on doing so. It kills 6.
 - **A suspect can wait for each confirmation.** A valid input that was lost once in isolation waited 60 s for the other inputs of that worker, and one rotation of six kills took 92 s to finish. It now waits only if the confirmation would give an entry.
 - **Peers double every exposure.** Applied to the deaths around an attempt as well, that made a fatal input cost 14.9 workers instead of 10.7.
+- **Each attempt may count the deaths around it.** A simulated input killed a worker every 0.8 s, and 7% of those deaths went unattributed, because its holder had just restarted the attempt. Each of them excused all 24 attempts within 10 s, so the input was no suspect after 311 losses. A death now counts once for all attempts of an input, and that job ends after 60 s.
+- **An exception clears an input.** A fatal input also raises, in an executor that another input has broken. Its deaths then joined the base rate, as they had after a stored part, and a simulated job lost its only worker for 300 s. Only an outcome makes an input's deaths unrelated now.
+
+## Replacements that join late
+
+A worker that has joined since the latest death may be that machine in a crash loop, so suspects ran only on the earlier ones. On a loaded machine, four of six replacements joined after a rotation's last kill.
+Four valid suspects of 30 s then ran in three rounds on the other two, and the job ended 96 s after the churn. With a boot of 90 s, most replacements are that late.
+
+| Option | Verdict |
+|---|---|
+| Trust a new worker after its first output | Not built. A machine that crashes every 20 s finishes short inputs, and then kills a long one twice after equal times |
+| Trust it after a fixed time | Not built. It is a further threshold, which a slower crash loop exceeds |
+| **While all earlier workers run suspects, a suspect may use a new one, once. Its entry then needs one more loss** | Six suspects of 30 s on one earlier and five new workers all finish within 75 s, instead of two (simulated). A fatal input that takes this route kills one more worker |
 
 ## Limits
 

@@ -33,3 +33,14 @@ We expected each change to gain by itself, and neither does. The likely reason i
 the batch, which faults in new buffers and arena pages. A model that is within 1.25 times of its decoders still gets large batches.
 
 A model that is the limit keeps its batches. With 8 ms per call and 0.5 ms per row it ran at 1,471, 1,492 and 1,479 rows/s against 1,373, 1,471 and 1,475, with 730 to 760 rows per batch in both.
+
+### Against release 187154c
+
+A job with the costs of the first table ran alternately in the release and in f698d3f0, on a Xeon whose other cores were busy. The target of 1 GiB is **missed** in one run of three, as it was above.
+
+| | Peak of the worker, GiB | Median rows per batch | Rows/s |
+|---|---|---|---|
+| 187154c | 3.11, 2.87, 3.79 | 3,072 | 3,545, 3,927, 3,550 |
+| f698d3f0 | 0.70, 1.11, 0.77 | 384 | 4,670, 4,585, 4,757 |
+
+The high run had the same median batch as the others, and was not profiled.

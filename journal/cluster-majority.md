@@ -20,7 +20,20 @@
 
 **Wrong guess.** Keeping the accepted values seemed enough for a restart. The job then failed 10 s later, because its only worker was excluded. It now waits four minutes for the workers of its history, as it does without a restart.
 
-**Not solved.** In a table's first job, workers that agree with each other and that no job has excluded decide without the busy rest of the cluster. The rows then all come from their files, and the other workers are excluded when they join.
+**A table's first job.** Workers that agreed with each other, and that no job had excluded, still decided without the busy rest of the cluster. All rows then came from their stale files.
+
+| Option | Verdict |
+|---|---|
+| Borrow a majority for each first verdict | Rejected above |
+| Workers report their files when they register | No worker knows which files a later job will read |
+| **A survey** | The winning paths and modules go to as many busy workers as a majority needs. They hash the files and read the versions without leaving their jobs. If the answers give no majority, the ballot is contested and borrows |
+
+A survey never decides for another value, so a wrong answer against the winner costs only the move. One voter is asked too: a version from `requirements`, or a pinned revision of a model, differs on the voter itself, and would otherwise make each such job borrow. In the Hugging Face cache the file of `refs/main` is compared, since an upgraded cache still has the stale one.
+
+**Wrong guess.** A worker that lacks a constructor's file could abstain. On real processes the stale worker then still won: each worker opened `weights` in its own directory. A relative path is now surveyed as such, and a missing file confirms nothing. So a first job borrows once if most of the cluster has yet to download its model.
+
+An answer names only its key. When the voter left during a survey and a stale worker replaced it, late answers for the first value confirmed the stale one. A run therefore surveys one value per key, and a second value is contested.
+
 A coordinator without `--state` knows no previous workers, so only committed observations hold under it.
 
 **Tests.** `tests/coordinator/test_cluster_majority.py`.

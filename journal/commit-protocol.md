@@ -81,4 +81,4 @@ Two runs used real processes: two committers killed at random, a maintenance loo
 | Also VACUUM and log cleanup, zero retention | 14 | 40 | 245, 0, 26 | correct |
 
 The put-if-absent probe races four writes, 20 to 32 times on an object store. It always detects a store that ignores the condition,
-but one that checks and then writes only if the writes overlap.
+but one that checks and then writes only if the writes overlap. On a slow store up to five races run at once ([why](archive-efficiency.md#what-each-change-gained)).

@@ -126,6 +126,9 @@ table, and a worker's executors decode each row group 2 to 3 times in all, or 4 
 MinIO and its proxy ran on the same cores as the job. A faster store lowers these ratios: a job needs about 0.5 s
 to start and commit, and copies each file into and out of shared memory.
 
+At f698d3f0, on 6 cores of a busy Xeon, the three local cases had 0.12 s against 0.50 (0.24), 2.56 against 2.49 (1.03), and 1.51 against 2.58 (0.58), as medians of three.
+The two misses have no profile, and no remedy was tried.
+
 | `drop_similar_frames`, generated 720p H.264 | Static shots | Constant motion | Target |
 |---|---|---|---|
 | Its cost relative to decoding to 224 × 224 | 2.9–3.6% | 3.0–3.5% | 5% |

@@ -51,6 +51,45 @@ A delayed publisher must change nothing:
 - **`headrace.replacementCount` can signal a deletion.** It also counts replacements, after which running readers should continue. The log is gone after an hour, so a deletion now sets a `txn`.
 - **The job's marker shows that the workers share the target.** It only compares them with the coordinator. A client with another disk submitted jobs without end.
 
+- **Only a delayed publisher can do harm.** The job of a killed `export --address` ran later, and wrote the rows of a deleted input into the target as an unreferenced file. A copy now checks the
+  generation before it writes its receipt, and deletes itself if that has a record. Otherwise it exists before the record, so the publisher's listing has it. A waiting client makes the same check: its job
+  had stalled, because the other export had deleted the job's table.
+
+## Memory
+
+With rows of 64 MiB, a local export to Lance or WebDataset peaked at 1.6 GiB with 6 threads, and at 1.9 and 3.3 GiB with 32.
+
+| Option | Result |
+|---|---|
+| Always copy on a `LocalCluster`, whose budget is enforced | 9.2–9.8 s against 3.5–4.1 s for 2 GB. It remains a choice |
+| Admit files by five times their largest row group, within the default budget of a local run | Chosen. It is an estimate |
+
+To check that estimate, 32 threads on two cores exported 12 inputs under a budget of 1,024 MiB. The figures are the peak growth of anonymous memory in MiB, from one run each.
+
+| Rows | Lance | WebDataset | Parquet |
+|---|---|---|---|
+| 64 MiB of bytes | 808 | 715 | 223 |
+| 32 MiB of random floats | 784 | 867 | 103 |
+| 32 MiB of zeros | 777, now 513 | 987, now 659 | 103 |
+| An image of 12 MiB as `int8` | **1,228**, now 980 | 982, now 621 | 103 |
+| 1,000 columns of 128 floats | **1,167** | Did not finish in the time limit | 549 |
+
+The estimate had used a row group's encoded size, and now counts at least 8 bytes per value. Adding 64 KiB per column gave 1,130 MiB for the last row, and was removed.
+The probable cause there is that each waiting thread holds its file's footer, since a plain copy takes 549 MiB too. That was not isolated.
+
+## One Lance version for a new column
+
+Lance 15 accepts a `Merge` that marks each removed fragment as wholly deleted by a deletion file that does not exist, drops those fragments and keeps the indexes. Nothing documents that, and a release that kept
+them would leave an unreadable version. `Overwrite` renumbers the fragments, which invalidates the indexes.
+
+| Further option | Result |
+|---|---|
+| One `Merge` with a real deletion file | It still cannot give a column of nulls its first type, with either the same or a new field id. Its new fragments need ids, and pylance does not expose the highest one that was ever used |
+| Detached commits, and one `Restore` of the last | One version with the right rows and indexes. But `Restore` conflicts with nothing: its twin committed too, with `max_retries=0`. A delayed export could bring back deleted rows |
+| `Overwrite` with the old files under new field ids | Chosen for a dataset without indexes. It copies no file |
+
+So only a dataset with an index still gets the version with a column of nulls.
+
 ## Speed
 
 `benchmarks/export.py`, 10 GB, 4 cores, as a share of a bare copy's speed. The machine's load average was between 15 and 75, so
@@ -97,7 +136,25 @@ The cause was the number of GIL releases: with many threads, each costs tens of 
 | Lance's first export, six runs | 11.7–15.7 s | 7.9–14.0 s |
 
 One changed file takes 0.25 to 1.3 s, which is 2 to 10% of the first export on 16 cores, against a target of 5%. One core converts a file and then syncs it, so that share grows as the first export
-gets faster. Splitting a file among threads was not tried.
+gets faster. Decoding is 55% of a conversion to Lance. Three threads that decode whole row groups cut one file from 0.59–0.77 s to 0.34–0.42 s on three cores, so an export now uses them if cores would be idle.
+
+| 10 GB, 16 idle cores, three alternating runs | Of a bare copy's speed | One file of about 60, beyond an unchanged export |
+|---|---|---|
+| Lance, before | 1.76, 0.85, 0.99 | 7.5%, 8.2%, 10.7% |
+| Lance, with those threads | 1.50, 1.74, 0.91 | 3.9%, 4.9%, 2.8% |
+| Iceberg, which copies bytes | 0.91, 0.93, 0.91 | 7.9%, 8.8%, 7.8% |
+| Parquet, likewise | 1.01, 1.07, 1.42 | 9.1%, 3.3%, 4.6% |
+
+One of 60 files is 1.7%, so the benchmark now writes at least 100. With 5 GB in 400 files on two cores of a busy machine, three runs that each change four files and 1.00% of the bytes gave:
+
+| | Of a bare copy's speed | The change, beyond an unchanged export |
+|---|---|---|
+| Lance | 1.17, 1.06, 1.12 | 3.7%, 2.4%, 2.2% |
+| Iceberg | 0.75, 0.80, 0.74 | 2.8%, 2.2%, 2.0% |
+| Parquet | 0.74, 0.75, 0.75 | 2.1%, 2.0%, 1.9% |
+
+A bare copy checks no checksum, which probably costs the quarter on two cores. This was not repeated with 10 GB on 16 cores, where the first export is faster and the share higher.
+For one large file, the kernel's copy takes 0.07 s, and then the check 0.13 s beside a sync of 0.10 s. Overlapping all three could save a third, and was not built.
 
 ## Measurements of 10 GB
 

@@ -77,6 +77,24 @@ goodput of the whole job from 0.816 to 0.826, but not the steady one: a joining 
 Without faults, the simulated efficiency of `weekly` went from 0.979 to 0.981, that of `weekly-512` from 0.981 to 0.979, and `long-last` stayed at 0.989. Real runs of a quarter of `weekly` on 4 cores, alternating: 0.960, 0.961 and 0.949 before, and 0.960, 0.960 and 0.961 after.
 With two workers of 2 cores: 0.932, 0.941 and 0.934 before, and 0.940, 0.912 and 0.928 after. The slowest run computed 5.5% of its rows twice, the others 2 to 4%; the simulator gives 0.982 for both versions.
 
+### Measured again
+
+The same jobs on two to four cores that other work saturated, with a load average of 60 to 110 on 32 cores. Each line is one run, and every row was verified.
+
+| Job | Seed | Commit | Steady goodput | Loading; repeated |
+|---|---|---|---|---|
+| Inputs of 60 s, killed | 1 | 55a21636 | 0.751 | 0.083; 0.161 |
+| The same, with lost inputs as ordinary ones, side by side | 1 | 55a21636 | 0.724 | 0.082; 0.188 |
+| Inputs of 60 s, killed | 51 | d6d321cc and 82d29f59, side by side | 0.685 and 0.664 | 0.084; 0.222 and 0.083; 0.244 |
+| | 51 | 82d29f59; fef83f67 | 0.645; 0.722 | 0.101; 0.242 and 0.080; 0.194 |
+| Inputs of 1 s, SIGTERM | 52; 1 | 55a21636; fef83f67 | 0.850; 0.869 | 0.098; 0.042 and 0.082; 0.040 |
+
+So 0.75 is **missed** for the second seed, also at d6d321cc. The models idle for about 0.01, and the loss is repeated rows. The median input takes 1.04 to 1.07 times its model time, but the slowest tenth about twice.
+Lost inputs that start at once cause that: as ordinary ones, the slowest tenth took 1.14 times. That did not raise the goodput, so it was not kept.
+
+The repeated share counts a call's wall time, which includes its wait for a core. Jobs without any loss showed 0.02 to 0.07 in the same hour.
+That probably explains most of the lower figures for inputs of 1 s, but no run on idle cores has confirmed it.
+
 ## When lost inputs start
 
 The goodput above was measured with lost inputs as ordinary ones at the front of the backlog. `benchmarks.recovery restart_latency` times the last lost input of each kill. Its 16 workers saturated the 3 to 5 shared cores of these runs, so they decide little:
@@ -89,3 +107,20 @@ The goodput above was measured with lost inputs as ordinary ones at the front of
 | The same, from 0.5 s after those | 24 s; 55 s | 3 | 0.72 |
 
 The 0.09 s that an earlier commit had on 8 cores probably cannot return: each lost input now waits for an executor, at the model's pace.
+
+## The peers of a split input
+
+The parts of one long input go to as many idle workers as they occupy, up to 64. The loss of any of them discards the running parts on all, so with k peers an attempt lasts a k-th of a worker's lifetime.
+That is harmless at two hours. A review simulated 24 workers of 2 cores with a lifetime of 240 s, and one fetched input of 1,200 rows in parts of 20 s. One worker alone would compute 135 rows in 270 s (calculated).
+
+| Limit of peers | Distinct rows after 270 s, for two seeds (simulated) | After 180 s, for a third |
+|---|---|---|
+| 64 | 219, 268 | 190 |
+| 8, as for other stages | 181, 259 | 310, at d6d321cc |
+| 4 | | 484 |
+| 2, and so only the 3 ring neighbors | | 279 |
+| **One per minute of the recent mean lifetime, from 4 to 64** | 388, 405 | |
+
+A minute is three parts, so most parts finish between two losses. Without a loss nothing changes. All variants stay far below the fault-free rate, and over half of their model calls repeat a row.
+Keeping the other peers' running parts after a loss would remove that, but needs attempts that survive the loss of a link. It was not built.
+The churn simulator had missed this, because it splits in its first stage, whose rows never leave their worker.

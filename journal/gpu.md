@@ -29,3 +29,14 @@ the batches of a CPU model.
 | Two executors on the device, so that one copies while the other computes | 3,319 rows/s, beside another job's compilation on the same machine |
 | Register the batch buffers with CUDA | Not built. It would gain up to 6%, and tie the engine to one vendor's library |
 | **Calls of at least 60 ms for every stage with slots** | Chosen |
+
+## After the batch buffers became smaller
+
+The question was whether a lower peak of memory in front of a model costs a device anything. Release 187154c and cca0f96 ran `model-bound` alternately on one H200, twice three jobs each.
+
+| | Rows/s | Median rows per call | Of the bare model (4,034 to 4,043) |
+|---|---|---|---|
+| 187154c | 3,014, 3,178, 3,283, 3,349, 3,421, 3,463 | 48 to 512 | 0.75 to 0.86 |
+| cca0f96 | 3,684, 3,720, 3,738, 3,781, 3,782, 3,829 | 128 to 768 | 0.91 to 0.95 |
+
+It does not. A tuned `DataLoader` is still ahead, at 4,051 to 4,092, with pinned memory. One of three jobs of half the length kept batches of 64 rows, and reached 0.86.

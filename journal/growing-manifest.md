@@ -50,6 +50,8 @@ The first commit of the single shard became later, 10.2–10.9 s against 7.7–8
 
 With the old JPEG decoder, one job on 12 shards made 654 rows/s from MinIO at 20 ms and 658 from a local disk. [With the new one](jpeg-decoding.md), 853–885 and 824–878.
 
+One run of f698d3f0 with 1,000 shards of 1.27 GB, on 6 cores of a busy Xeon, had its first row after 0.35 s and read 1.001 times the bytes. Reprocessing had 2.4 s and 1.108 times.
+
 ## What was wrong, and what remains
 
 - A scan first took three HEAD requests beside its GET, and 1,000 small shards took 28 s. A bucket's reader already knows the ETag that it is pinned to; using that gave 18 to 21 s. Four tasks per worker are the limit there.

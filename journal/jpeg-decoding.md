@@ -56,3 +56,56 @@ Rows/s on 3 cores of a busy machine with a sleeping model, in three alternating 
 
 The targets were 1.1 of the OpenCV loader on local shards, and 1.0 on MinIO and for photos with `"fast"`. They are **missed**, at 0.51, 0.62 and 0.88.
 The decoder has 85% of a shard job's CPU time. In a profile of it, libjpeg takes 37%, scaling 46%, and the header and metadata 13%. That loader's whole decode costs little more than libjpeg's part, so a scaler that antialiases cannot lead it by 1.1: a spike with `cykooz.resizer` reached 0.91.
+
+## A second round
+
+CPU µs per image of 256 to 512 px, as the best of three passes on a busy machine. libjpeg alone takes 830 to 920, and the whole OpenCV recipe 990 to 1,075.
+
+| Remedy | Before | After | Verdict |
+|---|---|---|---|
+| Weights for 1,024 small sizes instead of 128 | 1,043 for scaling | 800 | Kept |
+| libjpeg's header parser, for files whose metadata cannot affect their pixels | 2,132 in all | 1,752, with the row above | Kept. All of 22,500 damaged files have the outcome and the pixels of before |
+| Tiles of 4, 14, 16, 28 or 32 rows; no transposition, with interleaved weights | 433 for the products | 462 or more | No gain |
+| FFmpeg's new scaler (`Interpolation.UNSTABLE`) | 800 for scaling | 480 to 530 | Not used: it is experimental, and differed from Pillow by 2 levels on 3 of 300 noise images |
+
+The roofline for the default pixels is libjpeg plus the fastest antialiasing scaler, about 1,350 µs, or 0.8 of the OpenCV recipe's speed. A job can be closer than that only by its lower overhead.
+With `"fast"`, a photo of 12 MP takes 45.9 ms, against 45.4 for libjpeg alone and 46.2 for OpenCV, so nothing remains to gain in the decoder.
+
+On an idle EPYC, [whole jobs](../docs/internals/benchmarks.md#against-tuned-peers) reached 0.48 of the OpenCV loader on local shards and 0.71 on MinIO, and on a busy Xeon 0.75 and 0.84 in one run each.
+There the decoders had 81% of the cores, and the start and the end idled 8%.
+
+## Profiles on an EPYC
+
+On another idle EPYC (Zen 3), local shards were no slower than remote ones. Core-seconds by `perf` for 40,000 small images or 1,152 photos on 8 cores, with three jobs side by side, one run each. Python includes the start of all processes.
+
+| Job | Rows/s | libjpeg | Scaling | Python | libc and kernel |
+|---|---|---|---|---|---|
+| Local shards, Headrace | 2,086 | 33 | 27 in BLAS, 21 in NumPy | 34 | 28 |
+| `DataLoader` with OpenCV | 4,336 | 43, with its scaling | | 7 | 20 |
+| Shards on MinIO, Headrace | 1,982 | 33 | 25 and 21 | 33 | 39 |
+| `DataLoader` with OpenCV | 3,274 | 39, with its scaling | | 6 | 28 |
+| Photos, Headrace | 45.8 | 75 | 53 and 17 | 13 | 21 |
+| `DataLoader` with Pillow | 55.1 | 64 | 37 | 5 | 27 |
+
+| CPU ms per image, decoder alone | Headrace | Pillow | OpenCV | libjpeg alone |
+|---|---|---|---|---|
+| Small, Xeon | 2.31 | 3.37 | 1.34 | 1.06 |
+| Small, EPYC | 2.54 | 2.38 | 1.02 | 0.75 |
+| Photo, Xeon | 129 | 139 | 48, reduced by 8 | 78 |
+| Photo, EPYC | 100 | 95 | 36, reduced by 8 | 57 |
+
+The decoder explains the misses: 1.02 / 2.54 is 0.40, and the jobs have 0.48 and 0.61. The matrix products lose their lead over Pillow on this processor. It has no AVX-512, and forcing OpenBLAS to its AVX2 kernels on the Xeon
+makes the scaling of small images 28 to 47% slower too. With a scaler that cost nothing, the rooflines would be 1.36 of OpenCV for small images and 1.68 of Pillow for photos. The photo job also idles 13% of its cores, half of that at its start and end.
+
+CPU time of the scaling with the AVX2 kernels, relative to today's, as the best of three passes on a busy Xeon. All variants give equal pixels.
+
+| Remedy | Small | Photo | Verdict |
+|---|---|---|---|
+| One batched product per pass, on gathered windows | 1.21 | 3.2 | Slower |
+| No transposition, with weights for interleaved channels | 0.92 to 0.97 | 0.84 to 0.91 | Its weights are nine times as large, about 60 MB for the cached sizes |
+| The same with tiles of 2, 4 or 16 rows | 1.15, 0.97, 1.04 | 1.00, 0.81, 1.12 | The same |
+| Converting the whole image to float32 first | 1.13 | | Slower |
+| Today's products with tiles of 4 rows | 1.26 | 0.97 | No gain |
+| Pillow's scaler | 1.31 | 1.16 | Slower here, and about equal on the EPYC |
+
+None is in the product. The targets need an antialiasing scaler in native code with SIMD. `cykooz.resizer` is one, and still has no wheel for Python 3.15.

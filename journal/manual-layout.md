@@ -29,3 +29,34 @@ benchmark pages keep each result, method and missed target. The calculated sizin
 missing from `__subclasses__()`, and the upgrade of HTTP shards that were stored by size, were found nowhere else, and returned. Merging two rows of the order of jobs had made a waiting job fail.
 
 **Linking the tests** found three `xfail` tests without a known issue (a JPEG trailer, timestamps of joined MPEG-2, a large integer among floats), and one whose behavior the manual had described as intended (late timestamps).
+
+## A second cut
+
+**Problem.** By d6d321cc, new features had brought `docs/` to 29,500 words and the changelog to 8,200. Each had added its own detection rules to the guide, and its own rows to an unordered table of 32 upgrade steps.
+Two of the README's figures, 0.94 and 0.93, were on no benchmark page, because the page had been measured again and the README had not.
+
+| Pages | Before | After | How |
+|---|---|---|---|
+| `guide/` | 5,600 | 4,300 | Exact limits moved to the reference. The rules by which the desired workers are computed are only in the code |
+| `internals/` | 9,300 | 7,400 | The failure policy names its modules instead of their constants. Runs of commits that were 850 or more behind moved to [throughput.md](throughput.md) |
+| `reference/` | 12,400 | 13,100 | It gained the guide's limits. Nearly every sentence is a format or a limit that no docstring has, so it was not cut |
+| Changelog | 8,200 | 5,400 | Steps for every user first, and the others by subject. A fix that needs an action is an upgrade step |
+
+**Wrong guess:** that repetition had caused the growth. Little was stated twice, so the manual shrank by only 7%, with a new glossary. A much shorter one needs fewer rules in the product.
+
+**The README's tests** took 350 s on two cores of a busy machine, with 612 s of CPU. Eleven modules that run many seeds, whole jobs or second interpreters had 39% of the tests' time.
+With the marker `integration` on those, three runs took 267, 326 and 257 s, with 458, 610 and 469 s of CPU. In the slow one, four tests of JPEG scaling took 119 s instead of about 4.
+That did not recur. BLAS threads that spin on shared cores were suspected, but those tests alone took 3 to 6 s with one thread or two.
+
+## Terms
+
+| Term | Its meaning | What else it named |
+|---|---|---|
+| Part | A range of a long input's output | A Parquet file of a manifest (*fragment*), a file of the sorted index (*SSTable*), rows of a batch (*row slice*), a digest in a fingerprint (*component*), and one of several joined *recordings* |
+| Position | An input's row number in the manifest | A stream's time (*timeline*), and an *offset* in a file |
+| Partition | Rows that share a key or its hash | A *network partition* |
+
+Hash partitions kept the word, because its alternatives, bucket and shard, already name a store and a tar file. The event kind `partition` is public, and stays.
+So do other programs' terms, such as the parts of a multipart upload or of a URL.
+
+`table/` had a cycle of five modules that existed only under `TYPE_CHECKING`, through the alias `ManifestBatch`. Its subpackages still import each other, such as `commit` and `index`, which both need the records.

@@ -99,3 +99,16 @@ before too, once enough pages were resident.
 searched a file of 5,977 MiB while holding the GIL, and then gathered 50,000 rows, twice. The 512 MiB worker had 3,745 and
 3,760 MiB resident. The kernel reclaimed 23 GiB of file pages and killed no process, the executor was not replaced, and
 every value was right. Without the search, the disk was slow enough for the thread, and the peak was 147 MiB.
+
+## Two slots that ask for one file at once
+
+On a loaded machine, `test_mapped_weights_are_shared_by_all_slots` lost a slot in 10 of 30 runs and failed in 3 (Python 3.15). The first guess, pages counted twice before a poll, was wrong. A log of each eviction showed two causes.
+
+| Cause | Fix |
+|---|---|
+| The gate looked for a reservation only when a request arrived. If both slots asked before either was granted, the second went on waiting for 200 MiB that were already charged, and was evicted | A grant of a mapping clears the size of the requests that wait for the same extent |
+| Under load every stage starts slowly, so an idle second decoder counted as a model, and the loading slot was stopped instead | For a slot that is loading, only executors with slots count as models |
+
+The first fix reported the reserved mappings from inside the loop over a batch's commands, so the resulting commands overtook the rest of that batch. With four slots that map the same files,
+one started an executor during the search, and the worker crashed. They are now reported together, after the last command.
+That load also makes the tests' sampler report up to 607 of 600 MiB, as before the fix. The stages' own timestamps show one mapped file at a time, or 405 MiB, so it probably counts a file that was just unmapped.

@@ -102,3 +102,9 @@ another valid file, so no further rule for a format can find it without refusing
 | In a `map` stage of its own (chosen) | One implementation for bytes, files and all stores. It reads a file once more |
 
 A null value fails its input: skipping it would commit an unchecked object under an option that promises a check.
+
+## Faster decoders against release 187154c
+
+The question was whether the faster decoders accept a file that the release refuses. Six video, five audio and four image formats gave one generated file each, and 60 copies of it
+that were truncated, or had 1 to 4,096 bytes zeroed, randomized or removed. Each was decoded with two sets of options, without a split.
+Of those 1,830 decodings, the release and ec52b239 raised `MediaError` for the same 1,351.

@@ -81,7 +81,88 @@ if no second executor has loaded it: after the sidecars of other inputs, or in a
 
 **Tests.** `tests/end_to_end/test_observed_files.py`, `test_changed_files.py`, `test_lazy_models.py`, `test_observation_modes.py`, `tests/worker/test_observation.py`. The replay tests had used a file for their weights, and now use the target of a link.
 
+## A second attempt at lazily loaded models
+
+Take an executor that opens a file for input A, and then computes B without opening it. Whether B has used the content shows in no system call, so the traces of a sidecar and of a kept model are equal.
+Only a process that runs B without A tells them apart. For certainty that is one construction per input, so each cheaper design is a guess. Two were built, in the commits that begin with "Try", and reverted.
+
+Eleven programs ran once each on one executor, with no input that could be replayed. Six load a model late: after 20 sidecars, after 80, among concurrent calls, by a column's value, after another model, and among
+one to four sidecars per input. Five change their sidecars, which are named by the id, the padded id, a column, a hash and a lookup table.
+
+| Design | Mixed tables, of 6 | Needless refusals, of 5 |
+|---|---|---|
+| Replace the executor that opens a stage's first files (kept) | 6 | 0 |
+| A file may change only with an input whose id or source row has its name | 2: after 80 sidecars, and by a column | 2: the hash and the lookup table |
+| Also replace an executor once an input has opened more files than any earlier one | 3 with calls of 0.3 s; 5 with fast calls, whose outputs share a block with the loader's | 0 |
+
+Neither closes the issue. The first refuses ordinary work, and a worker without the lease lacks the source row, so its verdict would depend on the placement. The second costs up to two more loads per worker in each job whose inputs have varying numbers of files.
+
+| Not built | Why |
+|---|---|
+| Repeat the call, and see whether it opens the file again | Refuses an annotation file that is cached for the frames of one video, and repeats side effects |
+| Compare the call sites of the opens | Native loaders, which read most weights, have no Python frame at the gate |
+
+The programs also showed that the issue is wider than it was listed: once 64 sidecars are recorded, a file that each worker opens only once is not recorded at all.
+
 ## A file that several constructors touch
 
 A test failed once in CI, and then in 14 of 120 runs. Each constructor touched its weights, so one executor's touch changed the stamp while the file was hashed for another. That file then had no digest, was
 left out of the observation, and new weights passed. Such a file is now hashed again for as long as its stamp changes and its size does not. None of 240 runs failed.
+
+## Which files of a call are scratch files
+
+A file that no call had read counted as scratch if it had changed during the run. A watching job therefore never observed a lookup file that was replaced after its first input, and mixed its versions.
+Now a stage must also have written it. The gate reports each write, and the supervisor keeps the names.
+
+| Option | Result |
+|---|---|
+| Only the worker's own writes | A file that another worker rewrites in a shared directory would be observed, and exclude its reader |
+| An extended attribute on each written file | Modifies the user's files, and many network file systems have none. Not built |
+| Workers publish the directories that they write | A log beside the lookup file would hide it. Not built |
+| A reader that has not written the name asks the coordinator, which polls all workers (chosen) | One poll per foreign file, which is then known. A worker's own files cost no message |
+
+The key is the file's name without its directory. A path would need `realpath` at each write, and would still differ after the rename of a directory and between mounts.
+The names are in a Bloom filter of at most 2 MiB. An LRU cache would forget the first frames that ffmpeg has written, and refuse a valid job, whereas a false positive only restores the earlier rule.
+That rule also applies if a worker has no gate, because audit events miss subprocesses and native code. It applies after a timeout too, and after 1,024 polls that found no foreign file, since each costs a message per worker.
+
+The gate had missed three kinds of writes: `O_WRONLY` without `O_CREAT` (`cp` onto an existing file), `creat` (`tar`) and `link`.
+The writes of a worker that has left are forgotten, so its files are observed, as they already were by a worker that joined later.
+
+## A missing answer must not exempt a file
+
+Each gap of that design fell back to "it has changed, so it is scratch", which mixes rows. Each now falls back to observing the file, which can only refuse a job.
+
+| Gap | Wrong guess | Now |
+|---|---|---|
+| `r+` and SQLite | An open that permits writes is a write. It even exempted the file that it was about to read | It is a write only if the file is missing, empty or scratch already |
+| A copy of the same name in another directory | A name identifies a file | The path does, or the name with its directory's inode, which survives renames and mounts. That costs a `stat` on a thread for each write |
+| No gate | Only the time before the first task excludes a subprocess | A subprocess can have written the file only while the input that reads it was running. Python's own writes are known |
+| A million names | False positives are harmless | An exact LRU set of 16,384 ids. An evicted write is treated like one without the gate, up to the time of the latest eviction |
+| A silent worker, or 1,024 polls | As without the gate | The file is observed |
+
+Treating all invisible writes as foreign was not built: without the gate it refuses `ffmpeg` writing to a reused path. So in that mode, a version of a file is still missed if each input that reads it was
+already running when it was written. Seeing who modifies an open file needs `write` in the filter, or fanotify with privileges.
+
+A review found that `open(path, "x")`, which fails, and an `open(path, "a")` without a write still exempted a foreign file. The first is now treated like `r+`, and after the second the file is foreign while its stamp lasts.
+Mode `a+` stays a write, because observing it would refuse the second job of each stage that logs so. A symlink to an exempt file had become a needless refusal, since exempt writes were no longer recorded.
+That fix failed a job whose two workers open one cache with `a` before they read it, because the second worker asked nobody about a foreign stamp. Such an open now has ids of its own,
+so that a poll for that stamp finds only the workers that have created or overwritten the file.
+
+A file that a stage has created stays scratch if another program replaces it. Comparing inodes would catch a rename but no `cp`, and the gate sees an open before its file has one. That was not built.
+
+The `stat` costs about 0.3 ms per write. A job of 10,000 rows that each write and read a temporary file took 11.5, 10.1 and 8.3 s before, and 12.0, 14.3 and 13.5 s now, alternately on two cores of a busy machine.
+
+**A cache that outlives its worker.** A new worker took it for an old file, recorded it, rewrote it and was excluded.
+
+| Option | Result |
+|---|---|
+| Compare with the job's start instead of the run's | The writer has left, so no poll finds it. Not built |
+| Workers report all their writes | A message per second from each worker whose stages write files, and the coordinator's set turns over in seconds. Not built |
+| Record the file as scratch in the table | A lazily downloaded model would never be compared. Not built |
+| A worker reports up to 64 files that it writes again after reading them, and the coordinator tells those that join (chosen) | One message per file and worker |
+
+A worker that dies between a cache's first write and its second still leaves an ordinary file, as an earlier job does. That needs `volatile_files`.
+
+**A sidecar that changes in a watching job** was deleted from the accepted values until its new ballot ended. Four tests showed what that lost. The new value had the readers of one open, and could then change with another input.
+A reconnecting worker reinstated the old value, or was excluded for it. A new coordinator took whichever it heard first. If the proposer left, any input could bring any value.
+The old value now holds until the ballot has a winner, and a `revision` orders the two.

@@ -465,9 +465,120 @@ repeats of its inputs did not, and whether the network or the transport stalled 
 97 s, with busy shares of 0.754 to 0.898, and embedded 58,222 to 78,458 rows: **up to a quarter of the model's work was
 repeated without a fault**. The busy share counts that work.
 
+## Branches, stored parts, watching and exports, from ae9d7768 on
+
+The earlier load has none of these, so a second one was written from the documents. It is not in the repository.
+
+### Promises
+
+| Promise | Check |
+|---|---|
+| P1, for each table | After each successful job, the rows, the error entries and `headrace.outputCount` equal the expected ones. Between versions, an input only advances through the outcomes that the client has requested. A nonce in each row shows a second commit |
+| P2, and stored parts never appear in a table | In every Delta version, each input's rows equal one whole expected output |
+| A part is never used for another version or pipeline | The same check, after a long input with parts is overwritten or cancelled and changed, and after its model's argument, weights or lookup file changes |
+| A commit, a deletion and `vacuum` remove parts | A listing of `_headrace/parts` after each |
+| No fault discards more than 60 s of an input that can be split | The union of the model calls whose rows are computed again, at each restart |
+| A failure gives entries only in the tables below its stage; a changed model replaces only its table | P1 with inputs that fail in one branch, and the nonces of the other tables |
+| A changed pipeline is refused, also if only replay can see the change, or if a file changes during the job | The job fails or waits, and no version has a row of the new pipeline |
+| A watching job converges on its source | The tables reach the expected outcomes after 16 rounds of new and changed inputs |
+| A deletion is one commit, and `vacuum` and exports erase its rows | No version has only some of the ids, and no Parquet file of the tables or exports has any afterwards |
+| An export equals one Delta version, no older than its start | Lance, PyIceberg, pyarrow and `webdataset` read it after each export. The first two also read every 5 s, and must equal the version that they name |
+| Compaction, `vacuum --retention-hours 0` and exports are safe during a job, also if killed | One runs about every 10 s, and a quarter get SIGKILL after 0.8 to 3 s |
+| A job resumes through a rolling upgrade | All processes are replaced in a random order, from d6d321cc |
+| P3 | PSS, page tables and shared memory of each worker's tree, every 0.3 s. Shorter peaks can be missed |
+| P4 | Each job ends within 480 s while the faults continue, no process exits by itself, and SIGTERM takes at most 27 s |
+| P5 | The model's own call intervals, from 5 s after the first call to the last, without faults |
+| The counts of a status add up | Every reply |
+
+### Method
+
+Two coordinators with `--standby` and one to ten workers run from the command line, each in its own network namespace and with its own proxy to MinIO.
+Two to seven such clusters shared three cores, at times with other load. The models sleep. The sources are manifests, `read_files`, `read_delta` and tar shards, in MinIO or a directory.
+
+- *Documents* are split by `split=`. They feed two models, a filter, an ordered stage and a table of metadata. A tenth raise, are oversized, or crash or hang one model.
+- *Videos* are H.264 and VP9 in MP4, Matroska and MPEG-TS, of 1 s to 12 minutes and up to 181 MB. They feed two models, an audio model and a probe. A barcode in each frame
+  gives its number, and PyAV its time. Pixels and samples must equal those of Headrace's own unsplit decode, so an error in both would not show. That decode was equal on every commit that ran it.
+
+A seeded fault starts every 7 to 15 s, and faults overlap: SIGKILL, SIGTERM or a pause of a worker or the active coordinator; SIGSTOP of a worker without its scratch directory; SIGKILL of an executor,
+of both coordinators, or of one with two workers; one-way and two-way partitions; store outages; and lost, late or truncated replies of the store.
+
+The checker reported each of 13 violations that were planted in a clean record, at least one for each of P1 to P5, deletions, exports, remaining parts and the 60 s.
+
+### Results
+
+No run had a wrong, missing or repeated row, an entry for a valid input, a wrong export or a worker above its budget. The highest sample was 68% of the budget, so these runs say little about a worker at its limit.
+Each run was made once, on the commit that was newest at its start.
+
+| Run | Commit, seed | Workload | Seconds | Faults | Versions read | Exports read | Most discarded, s |
+|---|---|---|---|---|---|---|---|
+| 119 | ae9d7768, 8101 | Documents | 736 | 63 | 376 | 226 | 6 |
+| 120 | ae9d7768, 8102 | Videos | 751 | 71 | 500 | 203 | 18 |
+| 121 | 610d62ba, 8103 | Watching, with an input of 150 s; **stopped** | 589 | 20 | 74 | | |
+| 122, 123 | d0208624, 8120, 8121 | One takeover, with `--watch` or after a new file | 239, 243 | 1, 1 | 19 | | **82, 87** |
+| 124 | 1e73ae2d, 8114 | Documents in a directory, `--split 2` | 671 | 76 | 573 | 241 | |
+| 125 | 1e73ae2d, 8122 | Documents, with `split=` as the slowest stage | 654 | 79 | 119 | 140 | 14 |
+| 126 | a8cd955a, 8130 | Changes that only a long replay sees | 1,101 | 102 | 92 | 366 | 9 |
+| 127 | 2f7fd1e9, 8131 | Files that change during jobs | 471 | 40 | 217 | 139 | 2 |
+| 128 | 2f7fd1e9, 8132 | Both takeovers of runs 122 and 123 | 341 | 2 | 18 | | 8 |
+| 129 | 2f7fd1e9, 8133 | Long inputs that change during a takeover | 262 | 3 | 71 | | 1 |
+| 130 | 0c59329f, 8115 | Videos from `read_files` | 701 | 81 | 298 | 214 | 16 |
+| 131 | 8d80bcfb, 8123 | Shards | 650 | 75 | 392 | 160 | 3 |
+| 132 | 016e3d33, 8124 | Large videos | 520 | 51 | 76 | 154 | 2 |
+| 133 | 640a1134, 8125 | Documents from `read_delta`; **timeout** | 644 | 77 | 280 | 167 | |
+| 134, 135 | 82d29f59, 8140, 8141 | Upgrades | 309, 287 | 5, 5 | 185 | 116 | 48, 40 |
+| 136 | 82d29f59, 8142 | Ten workers; **timeout** | 499 | 76 | 36 | 156 | 20 |
+| 137 | 82d29f59, 8143 | Large videos in 448 MiB | 329 | 20 | 22 | 49 | 5 |
+| 138 | f132063b, 8158 | One long and one invalid input, with kills; **timeout** | 454 | 14 | 4 | | 4 |
+| 139 | f132063b, 8160 | Documents from `read_files` | 487 | 37 | 255 | 103 | 8 |
+| 140 | f132063b, 8161 | Videos in a directory, `--split 2` | 318 | 23 | 409 | 73 | 17 |
+| 141 | e636ae22, 8162 | Replays, and files that change | 423 | 39 | 125 | 137 | 18 |
+| 142 | f777e48c, 8163 | Shards in a directory, `--split 2` | 460 | 43 | 267 | 117 | 8 |
+| 143 | fef83f67, 8182 | Videos with a `filter` and a slow `flat_map`, and drains of 9 s | 572 | 43 | 67 | | Not measured |
+
+Runs 124 and 133 have an ordered stage, so the 60 s do not apply. An upgrade discards all parts of the old release, as documented, so its figure has no bound.
+In four runs without faults (seeds 8110 to 8113, c8560b43 to 184aacd6), the model was 0.988 to 0.992 busy over 76 to 88 s, and repeated about 1% of its rows.
+With up to seven clusters and the test suite on the same cores, two later runs had 0.958 (documents) and **0.517** (videos). The cores were then saturated, so the model was probably not the slowest stage.
+Two more runs of documents had 0.955 (d691368c) and 0.990 (7d81b9f0).
+
+| Finding | State |
+|---|---|
+| **A takeover discarded all stored parts** of a watching job, or of one whose listing had a new file. With a takeover every minute or two, run 121 never finished its long input | e8b19d92 names parts by id and version. Runs 128 and 129 confirm it |
+| In run 129, two parts that the old workers stored after the new coordinator's listing outlasted their input's commit | b31260d7. Run 139 left none |
+| **P4: a canary runs its whole input, without parts.** In run 138 the long input committed after 38 s. The invalid one got its entry 407 s later, once the kills had stopped. Without faults, inputs of 12 and 30 s prolonged their jobs by 26 and 61 s | A known issue |
+| In runs 133 and 136, only one or two invalid inputs remained at the timeout. Both repeated a long input as a canary, and had a takeover about every 45 s. The seed of run 133 timed out again at fef83f67, on saturated cores and without a long canary. Its last input got its entry 48 s after the faults had stopped | The canaries are the same issue. The rest is a delay, probably because each takeover starts an input's attempts again |
+| The counts of a watching job do not add up after a superseded version or a takeover | A known issue |
+
+The checker was wrong three times. It took the parts of inputs that were not deleted for remains of a deletion, and its own final SIGKILL of a compaction for a failure.
+In run 140 its kill of an executor hit a supervisor of a split worker, whose documented exit it reported. The load and the checker were corrected, and no limit changed.
+In run 142 a slow reader twice failed on a version whose file `vacuum --retention-hours 0` had removed, the second time 9 s after it. The next version was readable, and the final rows were right.
+
+## The final check at ff92bc11
+
+The second load ran again with new seeds, on up to four clusters at once. **The only violation was the known one of a watching job's counts**, in run 145.
+The 42 jobs met 253 faults, 72 compactions, 55 vacuums, 15 deletions and 86 exports, including killed commands. The highest memory sample was 55% of the budget.
+
+| Run | Seed | Workload | Seconds | Faults | Versions read | Exports read | Most discarded, s |
+|---|---|---|---|---|---|---|---|
+| 144 | 8201 | Documents: cancellation, deletion, watching, a changed model | 718 | 58 | 276 | 135 | 8 |
+| 145 | 8202 | Videos: an overwritten input, deletion, watching | 755 | 71 | 333 | 116 | 16 |
+| 146 | 8203 | Large videos with a `filter` and a `flat_map`, and drains of 9 s | 509 | 35 | 52 | 78 | Not measured |
+| 147 | 8204 | A change that only a long replay sees | 518 | 49 | 40 | 170 | 11 |
+| 148 | 8205 | Long inputs that change during a takeover | 144 | 2 | 45 | | 1 |
+| 149 | 8206 | Shards in a directory, an ordered stage, `--split 2` | 223 | 18 | 289 | 75 | |
+| 150 | 8207 | A takeover with `--watch`, and one after a new file | 321 | 2 | 19 | | 10 |
+| 151 | 8208 | Files that change during jobs | 223 | 18 | 96 | 40 | 5 |
+| 152 to 154 | 8210, 8211 twice | No faults. The model was 0.963, 0.962 and 0.952 busy | 414 | 0 | 584 | | 0 |
+
+In run 144, 17 reads failed during or within 5 s of a `vacuum --retention-hours 0`, as documented. The workloads of runs 133, 136 and 138, which had timeouts, and the upgrades were not repeated.
+
+**Not diagnosed:** without faults, every video job with four tables and `fetch(mode="file")` reported a `repeated_count` of 42 to 51 for about 150 inputs, already at bfae81bb and also with 2 GiB.
+Jobs of one table with `fetch()` reported 0. The slowest model repeated 1 to 7% of its rows, once 13 s of one long input. The rows were right.
+
 ## Not covered
 
-P5 after 69338ce, and on jobs of more than 100 s; which files a replacement writes; a replay that finds a difference;
+By the second load: separate machines, power loss, real models, `store_files`, `unique_by`, `read_results`, `requirements`, exports to a bucket, and several jobs at once.
+
+By the first: P5 after 69338ce, and on jobs of more than 100 s; which files a replacement writes; a replay that finds a difference;
 `read_results`, `delete --address` and a table of 477185e after fd84973; clock skew and a destroyed machine after f136487; `store_files`
 and declared schemas; a local table and a coordinator with an empty state after 29e578e; a version 1 table whose
 job was interrupted; a lost log entry after

@@ -109,6 +109,25 @@ The target of 0.96 is missed. The roofline is the bare decoder, of whose time FF
 - The first packet's display orientation seemed to be in effect for every part. If an edit list hides that frame, it is not, and parts gave mirrored frames. Such a file now has no plan.
 - Larger blocks of rows seemed to be the way to relieve the supervisor. With an age of 1 s instead of 0.25 s, its share was 1.8% against 1.9%: its ticks dominate.
 
+## Matroska and fragmented MP4
+
+Their plans need a scan of all packets, and the parts then read the file again. For fragmented MP4 it was far worse than the expected factor of two, because each open of the file
+visits every fragment, and each part opened it. For 3 minutes in 46 MB, with 13 parts:
+
+| Bytes; requests | The plan | One part, relative to its share |
+|---|---|---|
+| Matroska | 1.0×; 13 | 1.2×; 12 |
+| Fragmented MP4 | 3.8×; 248 | 19×; 125 |
+| The same, with offsets from the scan and a header without samples | the same | 1.17×; 2 |
+
+| Option for the second read | Verdict |
+|---|---|
+| Predict the frames from Matroska's cues and frame rate, and let each part verify its range | It needs no disk, but `frame_index` depends on all earlier packets, so a variable rate would need the scan anyway. Not built |
+| Read only the fragments' headers | One small request per fragment, in sequence. Not built |
+| **Copy the object to the worker's scratch directory** | The scan and the parts on that worker read the copy. A part on a peer, or of an evicted copy, requests its range |
+
+The copies are evicted oldest first, so a worker writes about as many bytes to its disk as it decodes of these formats.
+
 ## Tests
 
-`tests/media/test_long_videos.py`, `tests/media/test_sampling.py`, `tests/media/test_damage_in_parts.py`, `tests/storage/test_reader.py`
+`tests/media/test_long_videos.py`, `tests/media/test_copies.py`, `tests/media/test_sampling.py`, `tests/media/test_damage_in_parts.py`, `tests/storage/test_reader.py`

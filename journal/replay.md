@@ -69,6 +69,24 @@ their leases, and their idle holders looked stuck.
 With inputs of 6 s and a coordinator that is killed every 5 s, b96cbed committed nothing in 60 s. The first commit now comes
 after 23 s, or 28 s with a random column. Each was run once.
 
+## Inputs that outlast their workers
+
+A replay started again after each loss, and 20 losses failed the job.
+
+| Option | Verdict |
+|---|---|
+| Compare the first 16 rows after two losses | Built and reverted (9f342ad). It misses the number of rows, and committed 200 rows beside 400 |
+| Proceed with a notice, as without a sample | Not built. The same change would pass |
+| Compare each part with the stored rows | Not built. A part's `row_index` is unknown before all earlier ones are whole |
+| Store parts, as any long input does (chosen) | The comparison is unchanged. Only losses without a new part count towards the 20 |
+
+The role is in a part's digest. Otherwise the repetition that looks for random columns would read the first run's parts, and find none.
+A new part also counts as progress for the trial, which was otherwise copied to a further worker after 15, 75 and 315 s.
+After a loss, the two runs can have parts of different admitted workers. A difference between those at first passed as random: a review replaced the worker by one whose rows differ after the 100th, and committed 2,800 of its rows.
+Taking the random fields only from the two repetitions covered a single change of the workers. A second review alternated them (changed, unchanged, changed), and committed 690 changed rows.
+A resumed replay now repeats only the first 128 rows of each input, which use no part and so come from one route. That also saves two whole runs. A column that varies only in later rows then counts as different.
+Only the number of rows still needs whole repetitions, which run if another field is random. Alternating workers can hide a difference in that number.
+
 ## Cost
 
 Seconds for a job on two workers with a model that sleeps. Three runs of each kind ran side by side.

@@ -45,6 +45,20 @@ Memory is the true limit at 512 MiB, and lost progress is not. In a simulation o
 their timeout. Calls that were stopped earlier had run for 1,224 s, against 11,040 s. The tail was 411 s, and 26 executors need 425 s for 92 timeouts.
 Entries come late in that time, because first attempts run before second ones. Further causes are in [hang-tail.md](bugs/hang-tail.md).
 
+### Measured again, with two remedies
+
+One seed with 121 hangs (2.2%) and a timeout of 600 s, at 8d80bcfb. The three jobs shared two cores of a heavily loaded machine, and were stopped after 1,750 s. The target is an end within 660 s of the last valid input.
+
+| Workers | Steady goodput | Last valid input | Entries 660 s later |
+|---|---|---|---|
+| 512 MiB | 0.979 | 955 s at most | 6 |
+| 512 MiB with `--memory-enforcement poll`, which charges pages by use | 0.952 | 996 s | 20 |
+| 2 GiB | 0.945 | 1,015 s | 120 |
+
+So charging by use gains a factor of three, and is far from enough. Only the larger budget nearly meets the target. Its last input had no entry after 735 s, and the cause was not traced.
+A shorter job with the same budget (114 hangs, a timeout of 100 s, a log of each hanging call) had no such input, and ended 114 s after 99% of its valid ones.
+That log shows a third attempt at 86 inputs, which starts when the first times out and is cancelled by the entry. For the last inputs, that is about 15 s later.
+
 ## What failed
 
 - **Waits for credit counted as steps.** A grant marks the executor as active, so a decoder's minute of backpressure became its longest step, and hid all hangs. The

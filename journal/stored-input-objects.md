@@ -12,3 +12,15 @@ The object is now written before its commit, so the values that it shares with t
 
 WebDataset samples were not stored, because a changed shard fails a job. They are now replayed if the shard has its recorded version. The bounds of a segment in a CSV
 manifest are text, and are stored if they are short numbers. A signed URL is still not stored: it is a credential, and expires.
+
+## When the sample is stored
+
+A job stored its sample with its first output, and with a commit of outcomes that was also the job's last. Five tests on a local cluster showed what that missed.
+A job that finds no stored input with rows commits its own rows unchecked, and only its message says so.
+
+| Case | Effect on a later job with only new inputs | Remedy |
+|---|---|---|
+| A table of `hr.combine` commits its last outputs before another | A changed service was accepted if the first commit had no rows. A changed object was refused, for lack of a digest | The empty final commit stores the sample too |
+| A job is cancelled, and its first commit had no rows | A changed service was accepted | The first commit with rows stores the sample again |
+| A job, or its last run, commits no row, and 1 of 101 inputs has any | The same: evenly spaced inputs replaced the one with rows | The inputs with rows of the job's own replay are stored |
+| A job is cancelled, and one of its objects changes | Refused | Open. Digests at the first commit would delay it by a read of every stored input's object, which was not tried |

@@ -102,6 +102,10 @@ The first loss of a job with larger outputs repeats whole inputs.
   local file at `uri`. Size and modification time alone missed a replacement by `cp -p`, and an HTTP object without a validator now gets a nonce. For anything else that the function opens, the manual asks for a version in the row.
 - **A deletion** fenced a job that then stored parts for as long as its input ran, since only a commit noticed the fence. Reports of parts now
   cause a check every 10 s.
+- **The name had the run and the position.** A takeover is a new run if the job has `watch_s` or its listing has gained a file, so it repeated 82 and 87 s of one input in an independent test.
+  With a takeover every 1 to 2 minutes, an input of 150 s did not finish in 9. The run had also protected against a new version of the input that its rows do not show, so the digest now covers that version.
+  Mapping all ids to positions when the run opens would take a SHA-256 per input of the manifest. Instead each lease claims the parts of its own ids.
+  The run had protected against an invalidation too. After a restart with another model, `"reprocess"` committed 390 old rows of an input beside 2,610 new ones. The version now covers the tables' revisions.
 - **A second job** on a table of such inputs failed, because its replay ran two whole inputs without parts and was lost 20 times. Comparing only their first 16 rows
   after two losses (9f342ad) let it finish, but a review then committed 200 rows beside 400, and another date in every row. That was reverted, so the
-  job still fails. Not tried: a replay that stores parts of its own. Canaries run whole too.
+  job failed again until [replays stored parts](replay.md#inputs-that-outlast-their-workers). Canaries still run whole.

@@ -161,3 +161,91 @@ Decoding includes the copy of a frame between fused stages, except after `decode
 | Drawn workloads | 38.2 | 34.3 | 0.8 | 2.3 | 3.1 | 2.3, 14.1, 2.2 |
 | 4K and 8K frames, the middle 10 s of one run | 88.7 | 0.1 | 0 | 0.8 | 6.2 | middle 0.2 |
 | Models of 2.5 GB | 16.8 | 49.5 | 0.7 | 2.9 | 6.0 | 2.8, 16.2, 2.3 |
+
+## Whole jobs before the checks of media and batch order
+
+On 32-vCPU AMD EPYC virtual machines, as medians of three runs with their ranges.
+
+### Real video
+
+`python -m benchmarks.video.embedding JOB` embeds H.264 frames with ResNet-18 on the CPU, or with
+`--model trivial`, and compares the speed with a hand-tuned process pool on the same cores. The time
+includes loading the model. Figures without a range list every run.
+
+| Job | Cores | Relative to the pool | Target | Commit |
+|---|---|---|---|---|
+| Every frame, trivial model | 4 | 1.03 (1.03–1.05) | 0.98 | `5dbcb0d` |
+| | 8 | 0.99 (0.93–1.02) | 0.98 | `a10d049` |
+| | 8, shared, also with the memory sampler | 0.90 (0.85–1.10) | 0.98, **missed** | `a10d049` |
+| | 16 | 0.981 (0.96–1.02) | 0.98 | `a10d049` |
+| Every frame, ResNet-18 | 4 | 1.07, 1.02; 0.99 | 0.98 | `5dbcb0d`; `6aa5517` |
+| | 16 | 0.979 | 0.98, **missed** | `6aa5517` |
+| One frame in 5 s, ResNet-18 | 8, shared | 2.90 (2.87–2.97) | 2 | `bbc07e1` |
+| One frame per second, ResNet-18 | 8, shared | 1.48 (1.46–1.67) | 1.4 | `bbc07e1` |
+| 8 frames per clip, ResNet-18 | 8 | 1.73–1.75 | 2, **missed** | `00273c1` |
+
+The jobs at `a10d049` use `--scale 2` and take about 10 s. The benchmark's memory sampler, which the pool does not have, ran on
+other cores except in the shared rows, where it took 4%. FFmpeg, which the peers use too, is 92 to 96% of a decoder's time.
+
+With a trivial model, one recording of 30 minutes runs at 0.85 to 1.04 of the speed of 180 clips on 16
+cores.
+
+### Short jobs with pretrained models
+
+`python -m benchmarks.pretrained` times whole commands of about 30 s, including the start of the local
+cluster and 7 s of model loading, against a tuned process pool. Commit `00a85d1`, 4 cores, shared.
+
+| Job | Relative to the pool | Target |
+|---|---|---|
+| DINOv2-small on photos | 0.98 (0.96–1.22) | 0.92 |
+| DETR on photos | 0.917 (0.909–0.923) | 0.92, **missed** |
+| Whisper-tiny on clips of 2 to 90 s | 0.92 (0.64–1.02) | 0.92, **missed** |
+
+The cluster takes 0.7 to 1.1 s to start. Whisper costs 1.9 s per window in a batch of one and 1.2 s in
+a batch of seven, and the first and last batches of a job are small.
+
+### Synthetic workloads
+
+The decoder and the model have a fixed cost per frame. These are half-size jobs, with two workers of four
+cores. Commit `8f54f8f`.
+
+| Workload | Target | Efficiency |
+|---|---|---|
+| `weekly`: clips that expand 1 to 500 times | 0.985, **missed** | 0.98 (0.97–0.98) |
+| `saturated`: a model on every core | 0.96, **missed** | 0.89 (0.89–0.90) |
+| `images`: single frames | 0.95, **missed** | 0.94 (0.93–0.94) |
+| 400,000 inputs of 0.14 ms | 0.80, **missed** | 0.64 (0.64–0.67) |
+
+On `saturated`, commit `6aa5517` reaches 0.868 (0.856–0.873), tuned Ray Data 0.782 (0.780–0.785) and tuned
+Daft 0.737 (0.734–0.811). That **misses** the target of half of Ray Data's lost time.
+
+[The comparison with bare processes](untuned-workloads.md#against-bare-processes-and-the-previous-release) is from the same time.
+
+## What regressed since release a55ee90
+
+The release and 0c59329f or c8560b43 ran alternately with a quarter of each workload, on one worker with 4 cores of a shared Xeon. Figures are in the order of the runs, and only the third has 0c59329f.
+
+| Workload | Efficiency of a55ee90 | Now | Until the first call, s | After the last call, s | Rows that the model repeats |
+|---|---|---|---|---|---|
+| `weekly` | 0.978, 0.976, 0.973 | 0.963, 0.961, 0.968 | 0.24 → 0.34 to 0.42 | 0.04 → 0.19, 0.18, 0.08 | 0 → 0.6% |
+| `images` | 0.911, 0.909, 0.911 | 0.876, 0.860, 0.877 | 0.22 → 0.32 to 0.39 | 0.05 → 0.18, 0.20, 0.09 | 0 → 1.0% |
+| `saturated` | 0.876, 0.868 | 0.857, 0.855 | 0.22 → 0.35, 0.52 | 0.04 → 0.19, 0.24 | 0 → 0.8% |
+
+The regression of 0.3 to 1.6 s has three measured parts:
+
+- **The repeated rows** take 0.3 s. They fit the number of the order probe's calls, a check that the release lacked. It stays.
+- **The start** takes 0.1 to 0.3 s more. In a trace, executors become ready only after the coordinator has accepted their observations, which the release did not need.
+- **The end** took 0.15 s more, mostly for a process that digested the stored sample. Threads now read local files (0c59329f), which gains 0.1 s.
+
+They explain `weekly` and `saturated`, but only half of `images`. There, by `perf`, the supervisor and the coordinator take 0.6 more points of the cores, and the decoder 0.6, with no single cause.
+
+At full size on 16 cores of an EPYC, one run each:
+
+| Workload | Target | a55ee90, on a busy host | c8560b43 | 82d29f59, another seed | Of the cores at c8560b43: models; decoder; engine and kernel; idle |
+|---|---|---|---|---|---|
+| `weekly` | 0.985 | 0.955 | 0.957 | 0.959 | 73.1; 9.1; 2.2; 15.1% |
+| `images` | 0.95 | 0.826 | 0.891 | 0.874 | 68.8; 14.5; 7.0; 9.3% |
+| `saturated` | 0.95 | 0.878 | 0.906 | 0.897 | 83.8; 10.4; 2.9; 2.8% |
+
+All three targets are missed. They leave 0.7, 1.3 and 1.9 s above the lower bound. The first call came after 0.9 s here, and after 0.7 s for the release, so `weekly` cannot meet its target with this start.
+At 82d29f59 the last results waited for a tick, and the end took 0.4 to 0.7 s instead of 0.3. On 3 × 2 loaded cores, 35b3659c lowered it from 0.60, 0.22 and 0.26 s to 0.11, 0.11 and 0.16 s. It has not run at full size.

@@ -56,6 +56,8 @@ load in turn. So the check omits the stage, and a worker that later gets a share
 - **A check waited behind rows that waited for the check.** When a stage has only candidates, the earlier stages fill their queues and block. The run now pauses, and its unfinished attempts start again.
 - **A healthy candidate with a faulty helper refused the job,** although another route had matched meanwhile. A match now admits all candidates that it covers.
 - The simulator found those three. On real processes, a check's rows waited behind a busy worker's whole queue: one was not finished after 90 s. Rows of replays now overtake.
+- **A job kept its only worker for the 4 minutes in which it awaits a replacement,** so later jobs waited too. An exclusion would return that worker at each expiry, and load both jobs' models again.
+  The job now has the lowest priority while only workers that have differed can run one of its stages. It gets them back when they are idle, and the 4 minutes then start again.
 - The first arbitration let the admitted workers repeat the sample before the candidate did. That cost them two runs for each stable difference, and now costs one.
 
 ## Cost

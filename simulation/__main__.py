@@ -17,22 +17,20 @@ def parse_seed_range(text: str) -> range:
     return range(int(start), int(stop))
 
 
-def try_seed(seed: int, *, repeats_calls: bool) -> SeedResult | str:
+def try_seed(seed: int, **options: bool) -> SeedResult | str:
     """Return the result of `seed`, or a description of its failure."""
     try:
-        return run_seed(seed, repeats_calls=repeats_calls)
+        return run_seed(seed, None, None, **options)
     except Exception as error:
         return f"seed {seed}: {type(error).__name__}: {error}"
 
 
-def run_seeds(seeds: range, *, repeats_calls: bool) -> int:
+def run_seeds(seeds: range, **options: bool) -> int:
     """Run `seeds` on all usable cores, print each failure and return their number."""
     start_s = time.monotonic()
     results = []
     with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
-        for result in pool.imap_unordered(
-            partial(try_seed, repeats_calls=repeats_calls), seeds, chunksize=8
-        ):
+        for result in pool.imap_unordered(partial(try_seed, **options), seeds, chunksize=8):
             if isinstance(result, str):
                 click.echo(result)
             else:
@@ -51,13 +49,17 @@ def run_seeds(seeds: range, *, repeats_calls: bool) -> int:
 @click.option("--seed", type=int, help="Run one seed, with a traceback if it fails.")
 @click.option("--trace", is_flag=True, help="Print every fault, event and command of --seed.")
 @click.option("--repeat-calls", is_flag=True, help="Repeat failed calls in place, and add quotas.")
-def main(seeds: range | None, seed: int | None, trace: bool, repeat_calls: bool) -> None:
+@click.option("--branches", is_flag=True, help="Draw jobs of several tables.")
+def main(
+    seeds: range | None, seed: int | None, trace: bool, repeat_calls: bool, branches: bool
+) -> None:
     """Simulate jobs under faults. A seed and a commit reproduce a run exactly."""
+    options = {"repeats_calls": repeat_calls, "has_branches": branches}
     if seed is not None and seeds is None:
-        click.echo(run_seed(seed, click.echo if trace else None, repeats_calls=repeat_calls))
+        click.echo(run_seed(seed, click.echo if trace else None, None, **options))
     elif seeds is None or seed is not None or trace:
         raise click.UsageError("give either --seeds START:STOP or --seed N [--trace]")
-    elif run_seeds(seeds, repeats_calls=repeat_calls):
+    elif run_seeds(seeds, **options):
         raise SystemExit(1)
 
 

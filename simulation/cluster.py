@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from headrace.coordinator.scheduling.membership import describe_unserved_stage
+from headrace.protocol.stage_tree import StageTree
 from simulation.clock import Clock, Process
 from simulation.coordinator import FENCED_MESSAGE, REFUSED_MESSAGE, CoordinatorHost
 from simulation.network import Network
@@ -24,7 +24,9 @@ class Cluster(Process):
 
     def __init__(self, clock: Clock, scenario: Scenario) -> None:
         super().__init__(clock, "cluster")
-        world = self.world = World(scenario, Network(clock), Store(clock), Table(clock, scenario))
+        indexes = range(StageTree(scenario.stages).table_count)
+        tables = [Table(clock, scenario, index) for index in indexes]
+        world = self.world = World(scenario, Network(clock), Store(clock), tables)
         self.coordinator = CoordinatorHost(world, {})
         world.workers.update({spec.address: WorkerHost(world, spec) for spec in scenario.workers})
         # The earliest time at which a dead process is restarted, by address.
@@ -40,7 +42,7 @@ class Cluster(Process):
 
     def _restart_processes(self) -> None:
         world = self.world
-        is_due = world.scenario.has_faulty_worker and world.table.outputs
+        is_due = world.scenario.has_faulty_worker and all(table.outputs for table in world.tables)
         if is_due and _FAULTY_ADDRESS not in world.workers:
             world.faulty_address = _FAULTY_ADDRESS
             spec = replace(world.scenario.workers[0], address=_FAULTY_ADDRESS)
@@ -67,19 +69,18 @@ class Cluster(Process):
         if self._job_id not in records:
             coordinator.submit_job(self._job_id)
         elif status := records[self._job_id].final_status:
-            # A new job fails by design if a fault keeps all workers of a stage away at its start.
-            unserved_messages = map(describe_unserved_stage, self.world.scenario.stages)
-            # So does one whose stage is out of service from the start.
+            # A new job fails by design if its stage is out of service from the start.
             is_outage = any(
                 f"{self.world.scenario.stages[outage.stage_index].name!r} has not succeeded"
                 in status.message
                 and outage.end_s >= self.clock.now_s - status.elapsed_s
                 for outage in self.world.stage_outages
             )
-            if is_outage or status.message in (FENCED_MESSAGE, REFUSED_MESSAGE, *unserved_messages):
+            if is_outage or status.message.endswith((FENCED_MESSAGE, REFUSED_MESSAGE)):
                 self.replace_job_id()
                 return
             assert status.state == "succeeded", f"job {status.state}: {status.message}"
             assert status.remaining_count == 0, f"job status: {status.remaining_count=}"
-            self.world.table.check_complete()
+            for table in self.world.tables:
+                table.check_complete()
             self.has_succeeded = True

@@ -1,6 +1,7 @@
 """The counterpart of `headrace.coordinator.runtime.server`: simulated I/O around `Coordinator`."""
 
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, assert_never
 
@@ -12,8 +13,9 @@ from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import AdmitWorker, GrantLease, StartRun, WorkerMessage
-from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.job import InputRecord, JobSpec, TableSpec
 from headrace.protocol.messages.outcome import DataFile
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.requests import CancelJob, Request, SubmitJob
 from headrace.protocol.messages.rewrite import RewriteResult, RewriteTask
 from headrace.protocol.messages.source import FileSource
@@ -21,6 +23,7 @@ from headrace.protocol.messages.status import LogRecord
 from headrace.table.commit.job_order import TableBusyError
 from simulation.arena import build_input_record
 from simulation.network import Host, Socket
+from simulation.table import Table
 from simulation.world import World
 
 FENCED_MESSAGE = "a newer job has taken over the table"
@@ -34,6 +37,18 @@ _COMPETITOR_DURATIONS_S = (0.05, 1.0, 5.0, 12.0)
 _EventBuilder = Callable[[float], events.Event]
 
 
+@dataclass
+class _OpenTable:
+    table: Table
+    epoch: int
+    # Whether the run has been told of committed rows, with which it can check a worker.
+    has_sample: bool
+    # The commit in flight, the tasks that it awaits by id, and the copies that it has.
+    commit: commands.Commit | None = None
+    awaited_tasks: dict[str, RewriteTask] = field(default_factory=dict)
+    copies: dict[RewriteTask, DataFile] = field(default_factory=dict)
+
+
 class CoordinatorHost(Host):
     """`records` is the content of `--state` by sequence number. It outlives the process."""
 
@@ -45,25 +60,33 @@ class CoordinatorHost(Host):
         self._machine = Coordinator(self.clock.now_s, records.values())
         self._sockets: dict[int, Socket] = {}
         self._open_job_id: str | None = None
-        self._open_count = self._epoch = 0
-        # Whether the run has been told of committed rows, with which it can check a worker.
-        self._has_sample = False
-        # The commit in flight, the tasks that it awaits by id, and the copies that it has.
-        self._commit: commands.Commit | None = None
-        self._awaited_tasks: dict[str, RewriteTask] = {}
-        self._copies: dict[RewriteTask, DataFile] = {}
+        self._open_count = 0
+        self._tables: list[_OpenTable] = []
+        self._unclaimed_parts: list[PartId] = []
         self._handle_event(events.Tick)
         self.call_periodically(
             world.scenario.tick_interval_s, partial(self._handle_event, events.Tick)
         )
 
     def submit_job(self, job_id: str, table_uri: str = "/out", priority: int = 0) -> None:
-        stages = self._world.scenario.stages
+        tables = self._world.tables
         spec = JobSpec(
-            source=FileSource("/in"), stages=stages, table_uri=table_uri, priority=priority
+            source=FileSource("/in"),
+            stages=self._world.scenario.stages,
+            tables=[TableSpec(uri=f"{table_uri}{table.index or ''}") for table in tables],
+            priority=priority,
         )
-        ticket = self._world.table.tickets.get(job_id)
-        self._send_request(SubmitJob(job_id, spec, Admission(ticket=ticket) if ticket else None))
+        has_tickets = all(job_id in table.tickets for table in tables)
+        self._send_request(
+            SubmitJob(job_id, spec, self._admit_job(job_id) if has_tickets else None)
+        )
+
+    def _admit_job(self, job_id: str) -> Admission:
+        is_competitor = job_id.startswith(_COMPETITOR_PREFIX)
+        tickets = [
+            1 if is_competitor else table.take_ticket(job_id) for table in self._world.tables
+        ]
+        return Admission(ticket=tickets[0], other_tickets=tickets[1:])
 
     def submit_competing_job(self) -> None:
         """Take some or all workers for a few seconds, with a job whose inputs never arrive."""
@@ -76,8 +99,11 @@ class CoordinatorHost(Host):
         )
 
     def _open_competing_job(self, job_id: str) -> None:
-        snapshot = events.RunSnapshot(run_id=f"{job_id}/0", input_count=1000, epoch=1)
-        self._handle_event(lambda now_s: events.RunOpened(now_s, job_id, snapshot))
+        snapshots = [
+            events.RunSnapshot(run_id=f"{job_id}/0", input_count=1000, epoch=1)
+            for _ in self._world.tables
+        ]
+        self._handle_event(lambda now_s: events.RunOpened(now_s, job_id, snapshots))
         duration_s = self.clock.random.choice(_COMPETITOR_DURATIONS_S)
         self.call_later(duration_s, partial(self._send_request, CancelJob(job_id)))
 
@@ -91,17 +117,26 @@ class CoordinatorHost(Host):
 
     def _handle_event(self, build_event: _EventBuilder) -> None:
         event = build_event(self.clock.now_s)
-        if isinstance(event, events.RunOpened) and event.job_id == self._open_job_id:
-            self._has_sample = bool(self._world.table.select_sample(event.snapshot.outputs))
-        elif isinstance(event, events.CommitFinished) and self._commit:
-            self._has_sample |= any(bundle.row_count for bundle in self._commit.bundles)
+        is_opened = isinstance(event, events.RunOpened) and event.job_id == self._open_job_id
+        snapshots = event.snapshots if isinstance(event, events.RunOpened) and is_opened else []
+        if snapshots:
+            self._tables = [
+                _OpenTable(table, item.epoch, bool(table.select_sample(item.outputs)))
+                for table, item in zip(self._world.tables, snapshots, strict=True)
+            ]
+        elif isinstance(event, events.CommitFinished):
+            opened = self._tables[event.table_index]
+            assert opened.commit is not None
+            opened.has_sample |= any(bundle.row_count for bundle in opened.commit.bundles)
         issued = self._machine.handle_event(event)
         self.clock.record_step(self.name, [event], issued)
         self._machine.check_invariants()
-        if isinstance(event, events.RunOpened) and not event.snapshot.is_audited:
-            self._run_operation(event.job_id, self._audit_manifest)
-        if isinstance(event, events.RunOpened) and event.snapshot.outputs:
-            self._run_operation(event.job_id, partial(self._select_sample, event.snapshot.outputs))
+        for index, snapshot in enumerate(snapshots):
+            assert isinstance(event, events.RunOpened)
+            if not snapshot.is_audited:
+                self._run_on_table(event.job_id, index, _audit_manifest)
+            if snapshot.outputs:
+                self._run_on_table(event.job_id, index, partial(_select_sample, snapshot.outputs))
         for command in issued:
             self._execute_command(command)
 
@@ -120,14 +155,16 @@ class CoordinatorHost(Host):
             case commands.SendLease(connection_id, run_id, positions):
                 records = [build_input_record(position) for position in positions]
                 for item in records:
-                    item.stored_parts = command.stored_parts.get(item.position, ())
+                    [item.table_mask] = (
+                        k for k in command.groups if item.position in command.groups[k]
+                    )
+                    parts = command.stored_parts.get(item.position, ())
+                    item.stored_parts = tuple(dict.fromkeys([*parts, *self._claim_parts(item)]))
                 self._sockets[connection_id].send(GrantLease(run_id, records))
             case commands.CloseConnection(connection_id):
                 self._sockets[connection_id].close()
             case commands.AdmitJob(_, job_id, _, None):
-                is_competitor = job_id.startswith(_COMPETITOR_PREFIX)
-                ticket = 1 if is_competitor else self._world.table.take_ticket(job_id)
-                admission = Admission(ticket=ticket)
+                admission = self._admit_job(job_id)
                 self._handle_event(partial(events.JobAdmitted, job_id=job_id, admission=admission))
             case commands.AdmitJob(_, job_id, _, Admission() as admission):
                 self._admit_when_decided(job_id, admission)
@@ -148,22 +185,24 @@ class CoordinatorHost(Host):
             case commands.OpenRun(job_id, _, admission):
                 self._open_job_id = job_id
                 self._open_count += 1
-                self._run_operation(job_id, partial(self._open_run, admission.ticket))
+                self._run_operation(job_id, partial(self._open_run, admission.tickets))
             case commands.Commit(job_id):
-                self._commit, self._copies = command, {}
-                self._run_operation(job_id, self._apply_commit)
-            case commands.DeleteParts(_, parts):
-                self._world.table.delete_parts(parts)
+                opened = self._tables[command.table_index]
+                opened.commit, opened.copies = command, {}
+                self._run_on_table(job_id, command.table_index, self._apply_commit)
+            case commands.DeleteParts(_, parts, table_index):
+                self._world.tables[table_index].delete_parts(parts)
             case commands.CheckOwnership():
                 pass  # It only makes a fenced job fail sooner.
-            case commands.FinishRewrite(job_id, task_id, outcome):
-                task = self._awaited_tasks.pop(task_id)
+            case commands.FinishRewrite(job_id, task_id, outcome, table_index):
+                opened = self._tables[table_index]
+                task = opened.awaited_tasks.pop(task_id)
                 if isinstance(outcome, RewriteResult) and outcome.file:
-                    self._copies[task] = outcome.file
-                if not self._awaited_tasks:
-                    self._run_operation(job_id, self._apply_commit)
+                    opened.copies[task] = outcome.file
+                if not opened.awaited_tasks:
+                    self._run_on_table(job_id, table_index, self._apply_commit)
             case commands.CompareOutputs(job_id):
-                self._run_operation(job_id, partial(self._compare_outputs, command))
+                self._run_on_table(job_id, command.table_index, partial(_compare_outputs, command))
             case commands.ApplyVerdict(job_id):
                 # Only the faulty worker is connected, among those of one of its stages.
                 assert self._world.scenario.has_faulty_worker, f"replay: {command}"
@@ -182,7 +221,8 @@ class CoordinatorHost(Host):
             is_own_run = not message.run_id.startswith(_COMPETITOR_PREFIX)
             is_provisional = isinstance(message, StartRun) and message.is_provisional
             is_faulty = socket.remote.host.address == self._world.faulty_address
-            if is_faulty and is_own_run and not (is_provisional or self._has_sample):
+            has_samples = all(opened.has_sample for opened in self._tables)
+            if is_faulty and is_own_run and not (is_provisional or has_samples):
                 self._world.faulty_address = None
 
     def _check_event(self, record: LogRecord) -> None:
@@ -192,10 +232,18 @@ class CoordinatorHost(Host):
         if "joined unchecked" in record.text and record.worker_id.startswith("faulty"):
             world.faulty_address = None  # The job's status says so.
 
-    def _run_operation(self, job_id: str, operation: Callable[[str], _EventBuilder]) -> None:
-        """Apply `operation` and deliver its result in a later step, so a fault can lose it."""
-        call_store = partial(self._world.store.call_when_reachable, self, self.address)
+    def _run_on_table(
+        self, job_id: str, index: int, operation: Callable[[_OpenTable, str], _EventBuilder]
+    ) -> None:
+        self._run_operation(job_id, partial(operation, self._tables[index]), index)
 
+    def _run_operation(
+        self, job_id: str, operation: Callable[[str], _EventBuilder], table_index: int | None = None
+    ) -> None:
+        """Apply `operation` and deliver its result in a later step, so a fault can lose it."""
+        call_store = partial(
+            self._world.store.call_when_reachable, self, self.address, table_index=table_index
+        )
         open_count = self._open_count
 
         def is_open() -> bool:
@@ -230,45 +278,50 @@ class CoordinatorHost(Host):
         call_store(apply_operation)
 
     def _admit_when_decided(self, job_id: str, admission: Admission) -> None:
-        if self._world.table.is_busy:
+        if any(table.is_busy for table in self._world.tables):
             self.call_later(1.0, partial(self._admit_when_decided, job_id, admission))
         else:
             self._handle_event(partial(events.JobAdmitted, job_id=job_id, admission=admission))
 
-    def _open_run(self, ticket: int, job_id: str) -> _EventBuilder:
-        snapshot = self._world.table.open_run(job_id, ticket)
-        self._epoch = snapshot.epoch
-        return lambda now_s: events.RunOpened(now_s, job_id, snapshot)
+    def _claim_parts(self, record: InputRecord) -> list[PartId]:
+        parts = [
+            part
+            for part in self._unclaimed_parts
+            if part.position == record.position and record.table_mask >> part.table_index & 1
+        ]
+        if parts and self._open_job_id:
+            self._unclaimed_parts = [part for part in self._unclaimed_parts if part not in parts]
+            build_event = partial(events.PartsClaimed, job_id=self._open_job_id, parts=parts)
+            self._run_operation(self._open_job_id, lambda _: build_event)
+        return parts
 
-    def _audit_manifest(self, job_id: str) -> _EventBuilder:
-        duplicates = self._world.table.audit_manifest(self._epoch)
-        return lambda now_s: events.AuditFinished(now_s, job_id, duplicates)
+    def _open_run(self, tickets: list[int], job_id: str) -> _EventBuilder:
+        tables = self._world.tables
+        snapshots = [table.open_run(job_id, tickets[table.index]) for table in tables]
+        run_id = "+".join(snapshot.run_id for snapshot in snapshots)
+        for snapshot in snapshots:
+            snapshot.run_id = run_id
+        self._unclaimed_parts = [part for table in tables for part in table.list_parts(job_id)]
+        return lambda now_s: events.RunOpened(now_s, job_id, snapshots)
 
-    def _select_sample(self, outputs: BitMap, job_id: str) -> _EventBuilder:
-        row_counts = self._world.table.select_sample(outputs)
-        return lambda now_s: events.SampleSelected(now_s, job_id, list(row_counts), row_counts)
-
-    def _compare_outputs(self, command: commands.CompareOutputs, job_id: str) -> _EventBuilder:
-        differences = self._world.table.compare_outputs(command)
-        return lambda now_s: events.OutputsCompared(now_s, job_id, command.request_id, differences)
-
-    def _apply_commit(self, job_id: str) -> _EventBuilder:
-        assert self._commit is not None
-        table, commit = self._world.table, self._commit
-        tasks = table.plan_rewrites(self._epoch, commit)
+    def _apply_commit(self, opened: _OpenTable, job_id: str) -> _EventBuilder:
+        table, commit = opened.table, opened.commit
+        assert commit is not None
+        tasks = table.plan_rewrites(opened.epoch, commit)
         if missing := {
-            f"task{self.clock.generate_id()}": t for t in tasks if t not in self._copies
+            f"task{self.clock.generate_id()}": t for t in tasks if t not in opened.copies
         }:
-            self._awaited_tasks = dict(missing)
+            opened.awaited_tasks = dict(missing)
             table.compact_occasionally()
-            return lambda now_s: events.RewritesRequested(now_s, job_id, missing)
-        table.apply_commit(self._epoch, commit, self._copies)
+            return lambda now_s: events.RewritesRequested(now_s, job_id, missing, table.index)
+        table.apply_commit(opened.epoch, commit, opened.copies)
         if commit.is_final and not self._world.scenario.awaits_idle_workers:
-            self._world.table.finish_run(self._epoch)
-        return lambda now_s: events.CommitFinished(now_s, job_id, commit.errors)
+            table.finish_run(opened.epoch)
+        return lambda now_s: events.CommitFinished(now_s, job_id, commit.errors, table.index)
 
     def _finish_run(self, job_id: str) -> _EventBuilder:
-        self._world.table.finish_run(self._epoch)
+        for opened in self._tables:
+            opened.table.finish_run(opened.epoch)
         return lambda now_s: events.RunFinished(now_s, job_id)
 
     def _finish_when_idle(self, job_id: str) -> None:
@@ -277,3 +330,20 @@ class CoordinatorHost(Host):
             self.call_later(_IDLE_POLL_INTERVAL_S, partial(self._finish_when_idle, job_id))
         else:
             self._run_operation(job_id, self._finish_run)
+
+
+def _audit_manifest(opened: _OpenTable, job_id: str) -> _EventBuilder:
+    duplicates = opened.table.audit_manifest(opened.epoch)
+    return lambda now_s: events.AuditFinished(now_s, job_id, duplicates, opened.table.index)
+
+
+def _select_sample(outputs: BitMap, opened: _OpenTable, job_id: str) -> _EventBuilder:
+    counts, index = opened.table.select_sample(outputs), opened.table.index
+    return lambda now_s: events.SampleSelected(now_s, job_id, list(counts), counts, index)
+
+
+def _compare_outputs(
+    command: commands.CompareOutputs, opened: _OpenTable, job_id: str
+) -> _EventBuilder:
+    arguments = command.request_id, opened.table.compare_outputs(command), command.table_index
+    return lambda now_s: events.OutputsCompared(now_s, job_id, *arguments)

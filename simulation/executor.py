@@ -14,6 +14,7 @@ from headrace.protocol.messages.executor import (
     SupervisorMessage,
     TaskDone,
 )
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE, STATUS_CELL_BYTES, StatusCell
 from headrace.units import MIB
 from headrace.worker import events
@@ -21,6 +22,7 @@ from headrace.worker.commands import StartExecutor
 from simulation.arena import ArenaContents
 from simulation.clock import Process
 from simulation.efficiency.cores import Cores
+from simulation.scenario import Row
 from simulation.world import WorkerProcess
 
 T = TypeVar("T")
@@ -81,6 +83,9 @@ class Executor(Process, ABC):
     def deliver_message(self, message: SupervisorMessage) -> None:
         self.inbox.append(message)
         self.wake_coroutine()
+
+    def read_rows(self, segment: Segment) -> list[Row]:
+        return self.scenario.receive_rows(self.host.arena.read_rows(segment), self.stage_index)
 
     def send_message(self, message: ExecutorMessage) -> None:
         if not self._outbox:

@@ -10,6 +10,7 @@ from simulation.coordinator import CoordinatorHost
 from simulation.executor import Executor
 from simulation.network import Host
 from simulation.stage_faults import StageOutage, StageQuota
+from simulation.table import Table
 from simulation.worker import WorkerHost
 
 Fault = Callable[[Cluster, float], None]
@@ -124,16 +125,26 @@ def submit_competing_job(cluster: Cluster, duration_s: float) -> None:
     cluster.coordinator.run_callback(cluster.coordinator.submit_competing_job)
 
 
+def _choose_table(cluster: Cluster) -> Table:
+    tables = cluster.world.tables
+    return cluster.clock.random.choice(tables) if len(tables) > 1 else tables[0]
+
+
+def interrupt_table(cluster: Cluster, duration_s: float) -> None:
+    """Make the store refuse one table to all machines."""
+    cluster.world.store.start_table_outage(_choose_table(cluster).index, duration_s)
+
+
 def run_second_writer(cluster: Cluster, duration_s: float) -> None:
     """Take over the table, briefly for a deletion or else for a job of another cluster."""
     if duration_s < 1:
-        cluster.world.table.delete_inputs(share=0.3)
+        _choose_table(cluster).delete_inputs(share=0.3)
     else:
-        cluster.world.table.run_second_writer(share=0.3)
+        _choose_table(cluster).run_second_writer(share=0.3)
 
 
 def run_refused_job(cluster: Cluster, duration_s: float) -> None:
-    cluster.world.table.run_refused_job(duration_s)
+    _choose_table(cluster).run_refused_job(duration_s)
 
 
 def interrupt_stage(cluster: Cluster, duration_s: float, refused_share: float = 1.0) -> None:

@@ -60,7 +60,7 @@ class Socket:
     def is_silent(self) -> bool:
         return self._silent_interval_count >= MAX_SILENT_INTERVALS
 
-    def tolerate_partitions(self) -> None:
+    def tolerate_network_partitions(self) -> None:
         self._max_silent_intervals = MAX_PARTITIONED_INTERVALS
 
     def send(self, message: object, payload: object = None) -> None:

@@ -12,6 +12,9 @@ from simulation.scenario import Row
 
 class SegmentWriter:
     _source: Segment
+    # The tables of the input segment, and those of them that get the next output segment.
+    source_mask: int
+    table_mask: int
 
     def __init__(self, executor: Executor) -> None:
         self._executor = executor
@@ -31,6 +34,7 @@ class SegmentWriter:
 
     def begin_input(self, source: Segment) -> None:
         self._source, self._index, self._rows, self._end = source, 0, [], self._start
+        self.table_mask = self.source_mask = source.table_mask
 
     @property
     def is_full(self) -> bool:
@@ -73,7 +77,12 @@ class SegmentWriter:
             block=self._block.offset if self._block and self._rows else NO_BLOCK,
             is_forwarded=False,
             is_divisible=True,
+            table_mask=self.table_mask,
         )
+        if skipped_mask := self.source_mask & ~self.table_mask:
+            self._segments.append(
+                replace(segment.build_child(segment.path, 0), table_mask=skipped_mask)
+            )
         self._segments.append(segment)
         self._index, self._rows, self._start = self._index + 1, [], self._end
 

@@ -8,12 +8,13 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
-from headrace.executor.runners.splitting import plan_ranges, select_stored_ranges
+from headrace.executor.runners.unit_ranges import plan_ranges, select_stored_ranges
 from headrace.protocol.messages.executor import PartsRejected, PartStored, RunTask, SetPartScope
 from headrace.protocol.messages.parts import PartId, PartMarker, RejectedParts, SplitOptions
 from headrace.protocol.messages.segment import Segment
 from simulation.executor import Coroutine, Executor
 from simulation.scenario import Row
+from simulation.table import Table
 
 if TYPE_CHECKING:
     from simulation.output import SegmentWriter
@@ -41,10 +42,14 @@ def queue_parts(
 ) -> Coroutine[None]:
     """Replace `row` with the parts that are not stored, and with the markers of all."""
     stores_parts = attempt_id not in task.canary_ids
-    stored_ranges = select_stored_ranges(_get_options(task, attempt_id).stored_parts, _DIGEST)
+    stored_parts = _get_options(task, attempt_id).stored_parts
+    stored_ranges = select_stored_ranges(stored_parts, _DIGEST, output.source_mask)
     weights = np.ones(count_parts(executor, task, attempt_id, row))
     output.set_requeue_offset(row.stage_index - executor.stage_index)
-    for start, stop, is_stored in plan_ranges(weights, stored_ranges):
+    for start, stop, is_stored, table_mask in plan_ranges(
+        weights, stored_ranges, output.source_mask
+    ):
+        output.table_mask = table_mask
         assert stores_parts or not is_stored, f"parts: canary {attempt_id} has a stored part"
         first_index = None if is_stored else output.next_index
         if not is_stored:
@@ -52,6 +57,7 @@ def queue_parts(
             output.cut_segment(is_last=False)
         if stores_parts:
             output.append_marker(PartMarker(_DIGEST, start, stop, first_index))
+    output.table_mask = output.source_mask
     output.set_requeue_offset(None)
 
 
@@ -63,23 +69,27 @@ class PartWriter:
     """Stores each part as soon as it is whole, and reads a stored one without a delay."""
 
     def __init__(
-        self, executor: Executor, start_upload: Callable[[Callable[[], PartStored]], None]
+        self,
+        executor: Executor,
+        table: Table,
+        start_upload: Callable[[Callable[[], PartStored]], None],
     ) -> None:
-        self.scope = SetPartScope("", [], may_store=False)
+        self.scope = SetPartScope([], may_store=False)
         self._executor = executor
-        self._objects = executor.host.worker.world.table.parts
+        self._objects = table.parts
         self._start_upload = start_upload
         # By attempt id: the unstored parts by their child index, and the whole children.
         self._parts: defaultdict[int, dict[int, PartId]] = defaultdict(dict)
-        self._whole_indexes: defaultdict[int, set[int | None]] = defaultdict(set)
+        self._whole_indexes: defaultdict[int, set[int]] = defaultdict(set)
 
     def read_marker(self, segment: Segment, marker: PartMarker) -> list[Row] | None:
         """Return the rows at the marker's path, or None if the attempt must start again."""
-        part = PartId(segment.position, segment.input_id, marker.digest, marker.start, marker.stop)
+        unit_range = marker.digest, marker.start, marker.stop
+        part = PartId(segment.position, segment.input_id, *unit_range, segment.table_index)
         if marker.first_child_index is not None:
             self._parts[segment.attempt_id][marker.first_child_index] = part
             return []
-        if (rows := self._objects.get((self.scope.run_id, part))) is None:
+        if (rows := self._objects.get((self._executor.host.start.job_id, part))) is None:
             self._executor.send_message(PartsRejected(segment.attempt_id, RejectedParts((part,))))
         return rows
 
@@ -87,7 +97,8 @@ class PartWriter:
         if not self.scope.may_store:
             return
         parts, whole_indexes = self._parts[attempt_id], self._whole_indexes[attempt_id]
-        whole_indexes.add(tracker.whole_child_index)
+        if len(tracker.whole_path) == 1:
+            whole_indexes.add(tracker.whole_path[0] // 2)
         for index in sorted(parts.keys() & whole_indexes):
             part_rows = [r for path, items in sorted(rows) if path[0] // 2 == index for r in items]
             self._upload_part(parts.pop(index), part_rows)
@@ -99,7 +110,7 @@ class PartWriter:
     def _upload_part(self, part: PartId, rows: list[Row]) -> None:
         def put_object() -> PartStored:
             if self._executor.clock.random.random() >= self._executor.scenario.lost_part_share:
-                self._objects[self.scope.run_id, part] = rows
+                self._objects[self._executor.host.start.job_id, part] = rows
             return PartStored(part)
 
         self._start_upload(put_object)

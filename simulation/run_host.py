@@ -69,7 +69,13 @@ class RunHost:
             self.cores.add_work(self._supervisor, self._supervisor_s)
             self._supervisor_s = 0.0
 
+    @property
+    def is_tick_due(self) -> bool:
+        elapsed_s = self.worker.clock.now_s - self._last_tick_s
+        return elapsed_s > self.state.tick_interval_s - events.TICK_INTERVAL_S / 2
+
     def post_tick(self) -> None:
+        self._last_tick_s = self.worker.clock.now_s
         samples = {key: executor.take_sample() for key, executor in self.executors.items()}
         silent_ids = tuple(key for key, socket in self._links.items() if socket.is_silent)
         self.post_event(events.Tick(_OVERHEAD_BYTES, samples, silent_ids))
@@ -174,5 +180,5 @@ class RunHost:
 
     def _add_link(self, socket: Socket, dialed_worker_id: str | None) -> None:
         self._links[socket.socket_id], self._credits[socket.socket_id] = socket, {}
-        socket.tolerate_partitions()
+        socket.tolerate_network_partitions()
         self.post_event(events.LinkOpened(socket.socket_id, dialed_worker_id))

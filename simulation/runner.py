@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from simulation.clock import Clock
 from simulation.cluster import Cluster
-from simulation.faults import FAULTS, STAGE_FAULTS
+from simulation.faults import FAULTS, STAGE_FAULTS, interrupt_table
 from simulation.scenario import Scenario, generate_scenario
+from simulation.trees import generate_tree_scenario
 
 # The job must succeed within this much virtual time after the last fault has ended.
 PROGRESS_TIMEOUT_S = 300.0
@@ -28,6 +29,7 @@ def run_seed(
     scenario: Scenario | None = None,
     *,
     repeats_calls: bool = False,
+    has_branches: bool = False,
 ) -> SeedResult:
     """Simulate one job, and raise AssertionError at the first step that violates an invariant.
 
@@ -35,10 +37,12 @@ def run_seed(
         write_trace: Called with a line for every fault, event and command.
         scenario: Replaces the scenario that `seed` would generate.
         repeats_calls: Executors repeat failed calls in place, and stages fail more often.
+        has_branches: Draw a job of several tables.
     """
     clock = Clock(seed, write_trace)
     random = clock.random
-    scenario = scenario or generate_scenario(random)
+    scenario = scenario or (generate_tree_scenario if has_branches else generate_scenario)(random)
+    faults = FAULTS + STAGE_FAULTS * repeats_calls + [interrupt_table] * 4 * has_branches
     if repeats_calls:
         scenario.enable_retries()
     clock.record_step(
@@ -50,7 +54,7 @@ def run_seed(
     while not cluster.has_succeeded:
         clock.run_next_timer()
         if fault_count < scenario.fault_count and clock.step_count >= next_fault_step:
-            fault = random.choice(FAULTS + STAGE_FAULTS * repeats_calls)
+            fault = random.choice(faults)
             [duration_s] = random.choices(
                 list(_FAULT_DURATIONS_S), list(_FAULT_DURATIONS_S.values())
             )
@@ -65,7 +69,7 @@ def run_seed(
 
 def describe_stall(cluster: Cluster) -> str:
     world = cluster.world
-    finished = world.table.outputs | world.table.errors
+    finished = set.intersection(*({*table.outputs, *table.errors} for table in world.tables))
     unfinished = {
         position: profile.defect
         for position, profile in enumerate(world.scenario.inputs)

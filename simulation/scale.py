@@ -20,7 +20,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.protocol.codec import decode_message, encode_message
 from headrace.protocol.messages import control
-from headrace.protocol.messages.job import InputRecord, JobSpec, WorkerSpec
+from headrace.protocol.messages.job import InputRecord, JobSpec, TableSpec, WorkerSpec
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from headrace.protocol.messages.source import FileSource
@@ -29,7 +29,7 @@ from simulation.scenario import build_stages
 
 _RUN_ID = _JOB_ID = "job"
 _STAGES = build_stages(["fetch", "flat_map", "model"])
-_JOB = JobSpec(source=FileSource("/in"), stages=_STAGES, table_uri="/out")
+_JOB = JobSpec(source=FileSource("/in"), stages=_STAGES, tables=[TableSpec(uri="/out")])
 _RECORD = InputRecord(0, "clip-0123456789", "s3://bucket/clips/0123456789.mp4", bytes(100))
 # Production workers lease this much work, and close bundles at this age in a long job.
 _LEASE_S = 25
@@ -80,7 +80,7 @@ class ScaleSimulation:
         snapshot = events.RunSnapshot(
             run_id=_RUN_ID, input_count=self._input_count, epoch=1, outputs=outputs
         )
-        self._deliver_event(events.RunOpened(self.now_s, _JOB_ID, snapshot), "recovery")
+        self._deliver_event(events.RunOpened(self.now_s, _JOB_ID, [snapshot]), "recovery")
         for index, worker in enumerate(self._workers):
             worker.is_requesting = False
             positions = worker.unstarted | worker.finished

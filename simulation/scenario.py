@@ -1,12 +1,14 @@
 """The pipeline, workers and inputs of one seed, and the rows that they must produce."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from random import Random
 from typing import Any, ClassVar, Literal, NamedTuple, get_args
 
 from msgspec.structs import replace
 
 from headrace.protocol.messages.job import StageKind, StageSpec, WorkerSpec
+from headrace.protocol.stage_tree import StageTree
 from headrace.units import KIB, MIB
 
 # "flaky" raises only once, so its input is valid. The other defects recur in every attempt.
@@ -24,13 +26,13 @@ _STAGE_TIMEOUT_S = 1.5
 
 # "model" is a map_batches stage with a resource. "ordered" is an ordered flat_map, and "single" an
 # unordered one, that yields each row once.
-_Kind = StageKind | Literal["model", "ordered", "single"]
+Kind = StageKind | Literal["model", "ordered", "single"]
 _STAGE_KINDS: dict[str, StageKind] = {
     "model": "map_batches",
     "ordered": "flat_map",
     "single": "flat_map",
 }
-_PIPELINES: list[list[_Kind]] = [
+PIPELINES: list[list[Kind]] = [
     ["map"],
     ["model"],
     ["flat_map", "model"],
@@ -49,7 +51,7 @@ _PIPELINES: list[list[_Kind]] = [
 class Row(NamedTuple):
     position: int
     row_index: int
-    # The stage that must process the row next.
+    # The stage that is processing the row, or else 1 plus the stage that has produced it.
     stage_index: int
     # A faulty worker has computed it, or a row that it derives from.
     is_wrong: bool = False
@@ -94,22 +96,26 @@ class Scenario:
     # By stage kind: the executors that replace the default ones.
     executor_classes: ClassVar[dict[str, Any]] = {}
 
+    @cached_property
+    def tree(self) -> StageTree:
+        return StageTree(self.stages)
+
     @property
     def has_canary(self) -> bool:
         """Whether a valid input has rows in every stage."""
         return any(
             not (profile.defect or profile.is_duplicate)
-            and self.compute_rows(position, len(self.stages) - 1)
+            and all(self.compute_output(position, i) for i in range(self.tree.table_count))
             for position, profile in enumerate(self.inputs)
         )
 
     def enable_retries(self) -> None:
         """Repeat failed calls, and mark the stages in which an input can have several rows."""
-        self.repeats_calls, is_expanded = True, False
+        self.repeats_calls = True
         for index, stage in enumerate(self.stages[:-1]):
+            is_expanded = self.tree.is_expanded(index)
             is_retried = is_expanded and not (stage.is_ordered or stage.kind == "fetch")
             self.stages[index] = replace(stage, is_retried=is_retried)
-            is_expanded |= stage.kind == "flat_map"
 
     def apply_stage(self, row: Row) -> list[Row]:
         position, row_index, stage_index, is_wrong, part_index = row
@@ -124,9 +130,25 @@ class Scenario:
 
     def compute_rows(self, position: int, stage_index: int) -> list[Row]:
         """Return the rows of an input that reach `stage_index` in a sequential run."""
+        rows = self._apply_stages(position, self.tree.get_ancestors(stage_index))
+        return [row._replace(stage_index=stage_index) for row in rows]
+
+    def compute_output(self, position: int, table_index: int) -> list[Row]:
+        """Return the rows of an input in a table."""
+        return self._apply_stages(position, self.tree.get_path(table_index)[:-1])
+
+    def receive_rows(self, rows: list[Row], stage_index: int) -> list[Row]:
+        """Return `rows` as the input of a stage, which must get only the output of its parent."""
+        if (parent_index := self.tree.get_parent(stage_index)) == stage_index - 1:
+            return rows
+        expected_indexes = (parent_index + 1, stage_index)
+        assert all(row.stage_index in expected_indexes for row in rows), f"routing: {rows}"
+        return [row._replace(stage_index=stage_index) for row in rows]
+
+    def _apply_stages(self, position: int, stage_indexes: tuple[int, ...]) -> list[Row]:
         rows = [Row(position, 0, 0)]
-        for _ in range(stage_index):
-            rows = [output for row in rows for output in self.apply_stage(row)]
+        for index in stage_indexes:
+            rows = [new for row in self.receive_rows(rows, index) for new in self.apply_stage(row)]
         return rows
 
     def trigger_defect(self, row: Row) -> Defect | None:
@@ -142,13 +164,14 @@ class Scenario:
             profile.defect = None
         return defect
 
-    def is_valid(self, position: int) -> bool:
+    def is_valid(self, position: int, table_index: int = 0) -> bool:
         profile = self.inputs[position]
         is_harmless = profile.defect in (None, "flaky")
+        is_harmless |= profile.stage_index not in self.tree.get_path(table_index)
         return is_harmless or not self.compute_rows(position, profile.stage_index)
 
 
-def build_stages(kinds: list[_Kind]) -> list[StageSpec]:
+def build_stages(kinds: list[Kind]) -> list[StageSpec]:
     """Return a stage for each of `kinds`, followed by the write stage."""
     stages = [
         StageSpec(
@@ -165,14 +188,18 @@ def build_stages(kinds: list[_Kind]) -> list[StageSpec]:
 
 def make_splittable(stages: list[StageSpec]) -> list[StageSpec]:
     """Return `stages` as with `split=` on the first flat_map, which an ordered stage disables."""
-    first = next((stage for stage in stages if stage.name.startswith("flat_map")), None)
-    if any(stage.is_ordered for stage in stages):
-        return stages
-    return [replace(stage, is_splittable=stage is first) for stage in stages]
+    tree = StageTree(stages)
+    masks = [tree.find_ordered_tables(index) for index in range(len(stages))]
+    return [
+        replace(stage, is_splittable=True, ordered_table_mask=masks[index])
+        if stage.name.startswith("flat_map") and masks[index] != tree.get_table_mask(index)
+        else stage
+        for index, stage in enumerate(stages)
+    ]
 
 
-def generate_scenario(random: Random) -> Scenario:
-    stages = build_stages(random.choice(_PIPELINES))
+def generate_scenario(random: Random, stages: list[StageSpec] | None = None) -> Scenario:
+    stages = stages or build_stages(random.choice(PIPELINES))
     if random.random() < 0.1:
         index = random.randrange(len(stages) - 1)
         stages[index] = replace(stages[index], max_concurrency=random.randint(1, 5))

@@ -169,7 +169,7 @@ class RowExecutor(StageExecutor):
                 rows = self.scenario.compute_rows(get_input_position(segment), index)
                 self._expected_rows[index] = deque(rows)
         self.output.begin_input(segment)
-        yield from self._push_rows(segment.attempt_id, self.host.arena.read_rows(segment))
+        yield from self._push_rows(segment.attempt_id, self.read_rows(segment))
         if segment.attempt_id not in self.abandoned_ids:
             self.output.cut_segment(is_last=True)
             if is_last_path(segment.path):
@@ -191,7 +191,10 @@ class RowExecutor(StageExecutor):
                 self.free_heap(held_bytes)
 
     def _push_output(self, attempt_id: int, row: Row) -> Coroutine[None]:
-        if count_parts(self, self.task, attempt_id, row):
+        is_ordered = (
+            self.output.source_mask & self.scenario.stages[row.stage_index].ordered_table_mask
+        )
+        if not is_ordered and count_parts(self, self.task, attempt_id, row):
             yield from queue_parts(self, self.output, self.task, attempt_id, row)
             return
         yield from self._push_rows(attempt_id, self.apply_stage(row))
@@ -209,7 +212,7 @@ def _read_task_rows(executor: Executor, task: RunTask) -> list[_LocatedRow]:
     return [
         (row, segment, index)
         for segment in task.segments
-        for index, row in enumerate(executor.host.arena.read_rows(segment))
+        for index, row in enumerate(executor.read_rows(segment))
     ]
 
 

@@ -1,4 +1,4 @@
-"""A model of the object store and the output table, which checks every commit."""
+"""A model of the object store and an output table, which checks every commit."""
 
 from collections import Counter
 from functools import partial
@@ -39,13 +39,23 @@ class Store:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._outage_end_s: dict[str, float] = {}
+        self._table_outage_end_s: dict[int | None, float] = {}
 
     def start_outage(self, address: str, duration_s: float) -> None:
         self._outage_end_s[address] = self._clock.now_s + duration_s
 
-    def call_when_reachable(self, process: Process, address: str, callback: Callback) -> None:
+    def start_table_outage(self, table_index: int, duration_s: float) -> None:
+        self._table_outage_end_s[table_index] = self._clock.now_s + duration_s
+
+    def call_when_reachable(
+        self, process: Process, address: str, callback: Callback, table_index: int | None = None
+    ) -> None:
         """Call `callback` after one request or reply has passed between `address` and the store."""
-        outage_s = max(0.0, self._outage_end_s.get(address, 0.0) - self._clock.now_s)
+        ends_s = (
+            self._outage_end_s.get(address, 0.0),
+            self._table_outage_end_s.get(table_index, 0.0),
+        )
+        outage_s = max(0.0, max(ends_s) - self._clock.now_s)
         process.call_later(outage_s + self._clock.draw_latency(_LATENCY_S), callback)
 
 
@@ -59,11 +69,12 @@ class StoredFile(NamedTuple):
 class Table:
     """Half of the tables start with stale outcomes, and half of those in format version 1."""
 
-    def __init__(self, clock: Clock, scenario: Scenario) -> None:
+    def __init__(self, clock: Clock, scenario: Scenario, index: int = 0) -> None:
+        self.index = index
         self._clock = clock
         self._scenario = scenario
         self.files: dict[str, StoredFile] = {}
-        # The rows of each stored part, by the id of its run and its own.
+        # The rows of each stored part, by the id of its job and its own.
         self.parts: dict[tuple[str, PartId], list[Row]] = {}
         self.outputs = BitMap()
         self.errors = BitMap()
@@ -80,7 +91,7 @@ class Table:
         self._job_positions = BitMap()
         self._audit_count = 0
         # A generator of its own leaves the other draws of a seed unchanged.
-        random = self._random = Random(repr(clock.random.getstate()))
+        random = self._random = Random(repr(clock.random.getstate()) + " " * index)
         stale_share = random.choice([0, 0, 0.3, 1]) * scenario.may_have_stale_outcomes
         self._stale = BitMap(
             position
@@ -107,6 +118,7 @@ class Table:
             files=files,
             schema=None,
             row_counts=[[row_counts[position] for position in positions]],
+            table_index=self.index,
         )
 
     @property
@@ -126,10 +138,8 @@ class Table:
         if self._clock.random.random() < 0.7 or self._is_progress_outdated:
             self.audit_manifest(self._epoch)
         job_positions = self._job_positions if job_id == self._job_id else BitMap()
-        run_id = f"{job_id}/{self._final_epoch}/{self._audit_count}"
         return RunSnapshot(
-            run_id=run_id,
-            stored_parts=[part for part_run_id, part in self.parts if part_run_id == run_id],
+            run_id=f"{job_id}/{self._final_epoch}/{self._audit_count}",
             input_count=len(self._scenario.inputs),
             epoch=self._epoch,
             outputs=self.outputs.copy(),
@@ -143,9 +153,14 @@ class Table:
             ],
             committed_count=len(job_positions & self.outputs),
             job_errors=job_positions & self.errors,
-            needs_replay=bool(self.outputs) and not job_positions.intersect(self.outputs),
+            needs_replay=bool(self.outputs)
+            and not job_positions.intersect(self.outputs)
+            and (self._duplicates is None or bool(self._list_missing_positions())),
             needs_sample=job_positions.intersect(self.outputs),
         )
+
+    def list_parts(self, job_id: str) -> list[PartId]:
+        return [part for part_job_id, part in self.parts if part_job_id == job_id]
 
     def delete_parts(self, parts: list[PartId]) -> None:
         for key in [key for key in self.parts if key[1] in parts]:
@@ -172,7 +187,7 @@ class Table:
     def _read_rows(self, position: int, files: OutputFiles | None) -> list[Row] | None:
         """Return the rows in `files`, or else the committed ones. None if a file is gone."""
         if files is None:
-            return self._scenario.compute_rows(position, len(self._scenario.stages) - 1)
+            return self._scenario.compute_output(position, self.index)
         if not self.files.keys() >= set(files.paths):
             return None
         rows = (row for path in files.paths for row in self.files[path].rows)
@@ -242,7 +257,8 @@ class Table:
             self._add_files(bundle, [copy_paths.get(file.path, file.path) for file in bundle.files])
         for entry in commit.errors:
             self._add_outcomes(self.errors, BitMap([entry.position]))
-            assert not self._scenario.is_valid(entry.position), f"valid input rejected: {entry}"
+            is_valid = self._scenario.is_valid(entry.position, self.index)
+            assert not is_valid, f"valid input rejected: {entry}"
         copy_paths = {task.paths[0]: copies[task].path for task in tasks}
         self._stale_paths = [copy_paths.get(path, path) for path in self._stale_paths]
         stale = sorted(
@@ -335,13 +351,13 @@ class Table:
             assert path not in self._committed_paths, f"deletion: {path} was committed again"
             self._committed_paths.append(path)
             rows += file.rows
-        write_index = len(scenario.stages) - 1
         expected = [
-            row for key in bundle.positions for row in scenario.compute_rows(key, write_index)
+            row for key in bundle.positions for row in scenario.compute_output(key, self.index)
         ]
         actual = sorted(rows, key=lambda row: row.position)
         assert actual == expected, f"whole inputs: {paths} have {actual}, expected {expected}"
-        assert all(map(scenario.is_valid, bundle.positions)), f"invalid input committed: {paths}"
+        are_valid = (scenario.is_valid(key, self.index) for key in bundle.positions)
+        assert all(are_valid), f"invalid input committed: {paths}"
 
 
 def _pack_positions(positions: BitMap) -> bytes:

@@ -69,7 +69,7 @@ class WorkerHost(Host):
             self.run.handle_link_close(socket)
 
     def _handle_tick(self) -> None:
-        if self.run:
+        if self.run and self.run.is_tick_due:
             self.run.post_tick()
         if (
             self.run
@@ -94,6 +94,7 @@ class WorkerHost(Host):
             socket.send(control.Register(self.spec, None, BitMap()))
 
     def _handle_control_message(self, message: control.CoordinatorMessage) -> None:
+        assert not isinstance(message, control.SurveyObservations), "no simulated stage has files"
         run = self.run if self.run and self.run.start.run_id == message.run_id else None
         if isinstance(message, control.StartRun):
             if self.run and message.confirms_run(self.run.start):

@@ -26,7 +26,7 @@ class World:
     scenario: Scenario
     network: Network
     store: Store
-    table: Table
+    tables: list[Table]
     # Workers resolve this each time that they connect.
     coordinator_address: str = "coordinator"
     # The worker at this address computes wrong rows.
@@ -34,3 +34,9 @@ class World:
     stage_outages: list[StageFault] = field(default_factory=list)
     # The latest worker at each address, which may be dead.
     workers: dict[str, WorkerProcess] = field(default_factory=dict)
+
+    @property
+    def table(self) -> Table:
+        """The table of a linear pipeline."""
+        [table] = self.tables
+        return table

@@ -16,10 +16,15 @@ from tests.support.programs import require_program
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("untimed")
 
-# These tests start clusters or servers, or run hundreds of seeds.
+# These tests start clusters or servers, or run many seeds or whole jobs.
 INTEGRATION_PATHS = (
     *("budget/", "cli/", "client/", "dashboard/", "end_to_end/", "examples/", "export/", "faults/"),
-    *("coordinator/test_server.py", "simulation/test_seeds.py"),
+    *("coordinator/test_server.py", "deploy/", "simulation/test_seeds.py"),
+    *("coordinator/test_random_faults.py", "coordinator/test_rounds.py"),
+    *("media/test_long_videos.py", "simulation/test_faulty_worker.py"),
+    *("pipeline/test_module_state.py", "pipeline/test_program_values.py"),
+    *("pipeline/test_secrets.py", "table/test_changed_values.py", "table/test_deleted_rows.py"),
+    *("table/test_other_writers.py", "table/test_replacement.py"),
 )
 INTEGRATION_FIXTURES = {"minio", "connect_emulator", "gs_emulator", "az_emulator"}
 # One of each kind remains in the default run.

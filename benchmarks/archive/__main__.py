@@ -1,5 +1,6 @@
 """Measures the goodput of embedding long H.264 recordings from S3, with and without preemption.
 
+One decode feeds two models and two tables.
 It needs `minio` and `ffmpeg` on PATH. The workers get the first cores of this process, and MinIO,
 the proxy and the samplers get the others. The last line of the output is one JSON object.
 
@@ -7,6 +8,8 @@ the proxy and the samplers get the others. The last line of the output is one JS
     goodput               the same with faults; the boot of a replacement is not paid
     decoder_share         the user time of the decoders / paid time
     model_load            the share of the time for which each model sleeps; above 0.9 it limits
+    idle_by_tenth         the percentage of the cores that is idle in each tenth of the job
+    decoder_states        the decoders' time: busy, starved of inputs, or blocked by the models
     lost_s_per_input      the core-seconds beyond that CPU time
     lost_s_per_loss       the machine-seconds beyond the run without faults
     repeated_s_per_loss   the part of those that went into rows which were computed again
@@ -34,9 +37,16 @@ from benchmarks.archive.bare import (
     decode_with_headrace,
     decode_with_pyav,
 )
-from benchmarks.archive.job import MODEL_NAMES, ArchiveJob, Measurement, run_job
-from benchmarks.archive.preemption import MODES, Preemption
+from benchmarks.archive.job import (
+    MEMORY_MIB_PER_CORE,
+    MODEL_NAMES,
+    ArchiveJob,
+    Measurement,
+    run_job,
+)
+from benchmarks.archive.losses import MODES, Preemption
 from benchmarks.archive.recordings import (
+    CONTAINERS,
     SAMPLE_FPS,
     Recording,
     SegmentLibrary,
@@ -49,7 +59,6 @@ from benchmarks.harness.topology import Worker
 from benchmarks.harness.trial import REPOSITORY_ROOT
 
 _MODEL_UTILIZATION = 0.8
-_MEMORY_MIB_PER_CORE = 2048
 # The share of damaged and fatal inputs that is not lost, and the seconds that a machine is paid
 # for, and that its replacement needs to boot and to load the models.
 _DIRTY_INPUT_FACTOR, _MACHINE_LIFETIME_S, _REPLACEMENT_S = 0.995, 6320, 96
@@ -77,6 +86,8 @@ def summarize_run(job: ArchiveJob, run: Measurement, work_s: np.ndarray) -> dict
         "mean_request_mb": run.response_bytes / run.request_count / 1e6,
         "peak_mib": run.peak_mib,
         "cpu_shares": run.cpu_shares,
+        "idle_by_tenth": run.idle_by_tenth,
+        "decoder_states": run.decoder_states,
     }
 
 
@@ -108,6 +119,7 @@ def project_goodput(efficiency: float, lost_s_per_loss: float) -> float:
 @click.option("--mean-minutes", default=7.5, show_default=True, help="Of a recording.")
 @click.option("--hours", "hour_count", default=0, help="Further recordings of an hour each.")
 @click.option("--damaged", "damaged_count", default=0, help="Further recordings with damage.")
+@click.option("--container", type=click.Choice(list(CONTAINERS)), default="mp4", show_default=True)
 @click.option("--latency-ms", default=50.0, show_default=True)
 @click.option("--preempt", type=click.Choice(list(MODES)), help="Add a run that loses machines.")
 @click.option("--interval-s", default=60.0, show_default=True, help="Mean time between losses.")
@@ -124,6 +136,7 @@ def main(
     mean_minutes: float,
     hour_count: int,
     damaged_count: int,
+    container: str,
     latency_ms: float,
     preempt: str | None,
     interval_s: float,
@@ -137,16 +150,20 @@ def main(
     cores, core_count = sorted(os.sched_getaffinity(0)), worker_count * cpu_count
     if core_count > len(cores):
         raise click.UsageError(f"the workers need {core_count} cores, but {len(cores)} exist")
+    if damaged_count and container != "mp4":
+        raise click.UsageError("--damaged needs --container mp4")
     if efficiency and not preempt:
         raise click.UsageError("--efficiency needs --preempt")
     directory, rng = Path(tempfile.mkdtemp(prefix="bench-")), np.random.default_rng(seed)
     print(f"seed {seed}; logs are in {directory}", file=sys.stderr)
     search_path = filter(None, [os.environ.get("PYTHONPATH"), str(REPOSITORY_ROOT)])
     os.environ["PYTHONPATH"] = os.pathsep.join(search_path)
-    library = SegmentLibrary((cache or directory).resolve(), [path.resolve() for path in footage])
+    library = SegmentLibrary(
+        (cache or directory).resolve(), [path.resolve() for path in footage], container
+    )
     durations_s = [3600] * hour_count
     durations_s += draw_durations(60 * minutes_per_core * core_count, 60 * mean_minutes, rng)
-    worker = Worker(cpu_count, _MEMORY_MIB_PER_CORE * cpu_count, dict.fromkeys(MODEL_NAMES, 1))
+    worker = Worker(cpu_count, MEMORY_MIB_PER_CORE * cpu_count, dict.fromkeys(MODEL_NAMES, 1))
     worker_cores = reserve_spare_cores(cores, core_count, len(cores) - core_count)
     move_to_spare_cores()
     report: dict[str, object] = {"seed": seed}

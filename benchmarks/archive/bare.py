@@ -24,7 +24,7 @@ from benchmarks.archive.recordings import (
     Encoding,
     SegmentLibrary,
 )
-from benchmarks.video.brightness import FRAME_SIZE
+from benchmarks.video.readers import FRAME_SIZE
 from benchmarks.video.references import tune_process
 from headrace.media.video import VideoDecoder
 

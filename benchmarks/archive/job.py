@@ -1,9 +1,8 @@
-"""One run of the archive job on a fresh cluster, and the verification of its table."""
+"""One run of the archive job on a fresh cluster, and the verification of its tables."""
 
 import os
 import threading
 import time
-import zlib
 from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -15,17 +14,18 @@ import pyarrow.compute as pc
 from deltalake import DeltaTable
 
 import headrace
-from benchmarks.archive.preemption import PreemptibleCluster, Preemption
+from benchmarks.archive.losses import Preemption
+from benchmarks.archive.model import compute_embeddings, embed_frames
+from benchmarks.archive.preemption import PreemptibleCluster
 from benchmarks.archive.recordings import SAMPLE_FPS, Recording, SegmentLibrary
 from benchmarks.harness.network import Link, TrafficCounter
 from benchmarks.harness.object_store import route_store_through
 from benchmarks.harness.topology import Worker
-from benchmarks.video.brightness import FRAME_SIZE
-from benchmarks.video.readers import FRAME_RATE
+from benchmarks.video.readers import FRAME_RATE, FRAME_SIZE
 from headrace.storage.store import get_delta_location
 
 MODEL_NAMES = ("first", "second")
-_EMBEDDING_LENGTH = 768
+MEMORY_MIB_PER_CORE = 2048
 _TIMEOUT_S = 7200
 
 
@@ -59,32 +59,24 @@ class Measurement:
     response_bytes: int
     peak_mib: float
     cpu_shares: dict[str, float]
+    idle_by_tenth: list[float]
+    decoder_states: dict[str, float]
     violations: dict[str, int]
 
 
-def compute_embeddings(checksums: list[int]) -> np.ndarray:
-    generators = map(np.random.default_rng, checksums)
-    return np.stack([rng.random(_EMBEDDING_LENGTH, np.float32) for rng in generators])
-
-
 class SleepingModel:
-    """Adds the column `name`, and logs its own CPU time. The first also logs each row's input."""
+    """Returns embeddings, and logs its own CPU time. The first model also logs each row's input."""
 
     def __init__(self, name: str, row_s: float, log_directory: str) -> None:
         self._name, self._row_s, self._log_directory = name, row_s, log_directory
 
     def __call__(self, batch: dict) -> dict:
-        end_time = time.monotonic() + self._row_s * len(batch["frame"])
         start_cpu_s = time.thread_time()
-        embeddings = compute_embeddings(list(map(zlib.crc32, batch["frame"])))
-        time.sleep(max(0.0, end_time - time.monotonic()))
+        embeddings = embed_frames(batch["frame"], self._row_s)
         if self._name == MODEL_NAMES[0]:
             self._append_values("rows", batch["number"])
         self._append_values("cpu", [time.thread_time() - start_cpu_s])
-        if self._name == MODEL_NAMES[0]:
-            return {**batch, self._name: embeddings}
-        names = ("number", "frame_index", MODEL_NAMES[0])
-        return {name: batch[name] for name in names} | {self._name: embeddings}
+        return {"frame_index": batch["frame_index"], self._name: embeddings}
 
     def _append_values(self, suffix: str, values: Sequence[float]) -> None:
         with open(f"{self._log_directory}/{os.getpid()}.{suffix}", "ab") as log:
@@ -109,7 +101,8 @@ def run_job(
         with ThreadPoolExecutor(2) as pool:
             futures = [pool.submit(cluster.pause_periodically, job.run_bare_slice, stopped)]
             if preemption:
-                futures.append(pool.submit(cluster.preempt_workers, preemption, rng, stopped))
+                losses = preemption.draw_losses(len(job.workers), rng)
+                futures.append(pool.submit(cluster.preempt_workers, losses, stopped))
             try:
                 total_s = cluster.time_job(_build_pipeline(job, table_uri, directory), _TIMEOUT_S)
             finally:
@@ -130,6 +123,7 @@ def run_job(
         for role, share in cluster.cpu_account.summarize_shares().items()
         if not role.startswith(("idle", "other", "stolen"))
     }
+    decoder = next(stage for stage in cluster.status.stages if stage.name == "decode_video")
     numbers = _read_values(directory, "rows").astype(int)
     return Measurement(
         wall_s,
@@ -141,33 +135,46 @@ def run_job(
         counter.response_bytes,
         cluster.summarize_memory()["peak_mib"],
         cpu_shares | {"idle_or_other": 100 - sum(cpu_shares.values())},
+        cluster.cpu_account.list_idle_shares(),
+        {name: getattr(decoder, f"{name}_share") for name in ("busy", "starved", "blocked")},
         violations | _count_violations(job, table_uri),
     )
 
 
-def _build_pipeline(job: ArchiveJob, table_uri: str, log_directory: Path) -> headrace.Pipeline:
+def _build_pipeline(
+    job: ArchiveJob, table_uri: str, log_directory: Path
+) -> headrace.CombinedPipeline:
     items = [
         {"input_id": str(number), "number": number, "uri": recording.uri}
         for number, recording in enumerate(job.inputs)
     ]
-    pipeline = headrace.from_items(items).fetch().decode_video(fps=SAMPLE_FPS, size=FRAME_SIZE)
-    for name in MODEL_NAMES:
-        arguments = [name, job.model_row_s, str(log_directory)]
-        pipeline = pipeline.map_batches(
-            SleepingModel, name=name, resources={name: 1}, fn_constructor_args=arguments
-        )
-    return pipeline.write_delta(table_uri)
+    frames = headrace.from_items(items).fetch().decode_video(fps=SAMPLE_FPS, size=FRAME_SIZE)
+    branches = (
+        frames.map_batches(
+            SleepingModel,
+            name=name,
+            resources={name: 1},
+            fn_constructor_args=[name, job.model_row_s, str(log_directory)],
+        ).write_delta(f"{table_uri}/{name}")
+        for name in MODEL_NAMES
+    )
+    return headrace.combine(*branches)
 
 
-def _open_table(uri: str) -> DeltaTable | None:
+def open_table(uri: str) -> DeltaTable | None:
     location, options = get_delta_location(uri)
     exists = DeltaTable.is_deltatable(location, options)
     return DeltaTable(location, storage_options=options) if exists else None
 
 
 def _count_violations(job: ArchiveJob, table_uri: str) -> Counter[str]:
-    table = _open_table(table_uri).to_pyarrow_table()
-    errors = _open_table(f"{table_uri}/_errors")
+    counts = (_count_table_violations(job, f"{table_uri}/{name}", name) for name in MODEL_NAMES)
+    return sum(counts, Counter())
+
+
+def _count_table_violations(job: ArchiveJob, table_uri: str, column: str) -> Counter[str]:
+    table = open_table(table_uri).to_pyarrow_table()
+    errors = open_table(f"{table_uri}/_errors")
     entries = (
         errors.to_pyarrow_table(columns=["input_id", "error_type"]).to_pylist() if errors else []
     )
@@ -185,6 +192,6 @@ def _count_violations(job: ArchiveJob, table_uri: str) -> Counter[str]:
             violations["wrong_frames"] += 1
         else:
             expected = compute_embeddings(job.library.read_checksums(recording)).ravel()
-            columns = (pc.list_flatten(rows[name]).to_numpy() for name in MODEL_NAMES)
-            violations["wrong_value"] += not all(np.array_equal(c, expected) for c in columns)
+            values = pc.list_flatten(rows[column]).to_numpy()
+            violations["wrong_value"] += not np.array_equal(values, expected)
     return violations

@@ -8,26 +8,17 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
 import psutil
 
+from benchmarks.archive.losses import NOTICE_S, Loss
 from benchmarks.harness.cluster import Cluster
+from benchmarks.harness.cores import move_to_spare_cores
 from benchmarks.harness.memory import list_process_tree
 from benchmarks.harness.topology import Worker
 
-MODES = {"silent": ["silent"], "notice": ["notice"], "mixed": ["silent", "notice"]}
-_NOTICE_S = 30
 _PAUSE_INTERVAL_S = 4
-
-
-@dataclass(frozen=True)
-class Preemption:
-    mode: str
-    # The mean time from the start of a replacement to the next loss.
-    interval_s: float
 
 
 class PreemptibleCluster(Cluster):
@@ -42,16 +33,16 @@ class PreemptibleCluster(Cluster):
 
     def pause_periodically(self, function: Callable[[], None], stopped: threading.Event) -> None:
         """Call `function` with all nodes stopped, every few seconds until `stopped` is set."""
+        move_to_spare_cores()  # Or the first resumed decoders would delay the other signals.
         while not stopped.wait(_PAUSE_INTERVAL_S):
             with self._signal_lock:
                 trees = [list_process_tree(process.pid) for process in self._processes.values()]
-                _signal_processes(trees, signal.SIGSTOP)
-                start_time = time.monotonic()
+                start_time = _signal_processes(trees, signal.SIGSTOP)
                 try:
                     function()
                 finally:
-                    self._pause_intervals.append((start_time, time.monotonic()))
-                    _signal_processes(trees, signal.SIGCONT)
+                    end_time = _signal_processes(trees, signal.SIGCONT)
+                    self._pause_intervals.append((start_time, end_time))
 
     def measure_unpaused_time(self, start_time: float, end_time: float) -> float:
         overlaps_s = (
@@ -59,20 +50,18 @@ class PreemptibleCluster(Cluster):
         )
         return end_time - start_time - sum(max(0, overlap_s) for overlap_s in overlaps_s)
 
-    def preempt_workers(
-        self, preemption: Preemption, rng: np.random.Generator, stopped: threading.Event
-    ) -> None:
-        """Replace one random worker after another until `stopped` is set."""
-        for mode in itertools.cycle(MODES[preemption.mode]):
-            if stopped.wait(preemption.interval_s * rng.uniform(0.5, 1.5)):
+    def preempt_workers(self, losses: Sequence[Loss], stopped: threading.Event) -> None:
+        """Replace one worker after another until `stopped` is set."""
+        for loss in losses:
+            if stopped.wait(loss.delay_s):
                 return
-            self._replace_worker(str(rng.choice(list(self._workers))), mode)
+            self._replace_worker(f"worker{loss.machine_index}", loss.mode)
 
     def _replace_worker(self, name: str, mode: str) -> None:
         if mode == "notice":
             self._processes[name].terminate()
             with contextlib.suppress(subprocess.TimeoutExpired):
-                self._processes[name].wait(_NOTICE_S)
+                self._processes[name].wait(NOTICE_S)
         with self._signal_lock:
             # A stopped process keeps its connections open, as a machine that has vanished does.
             self._signal_node(name, signal.SIGSTOP)
@@ -109,7 +98,10 @@ class PreemptibleCluster(Cluster):
         super()._kill_nodes()
 
 
-def _signal_processes(trees: list[list[psutil.Process]], signal_number: int) -> None:
+def _signal_processes(trees: list[list[psutil.Process]], signal_number: int) -> float:
+    """Return the mean monotonic time of the signals."""
+    start_time = time.monotonic()
     for process in itertools.chain(*trees):
         with contextlib.suppress(psutil.NoSuchProcess):
             process.send_signal(signal_number)
+    return (start_time + time.monotonic()) / 2

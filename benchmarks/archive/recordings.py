@@ -4,7 +4,6 @@ import itertools
 import json
 import math
 import os
-import subprocess
 import zlib
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
@@ -13,12 +12,19 @@ from pathlib import Path
 import av
 import numpy as np
 
+from benchmarks.harness.ffmpeg import run_ffmpeg
 from benchmarks.video.readers import FRAME_RATE, Sampling, read_with_pyav
 from headrace.storage.store import open_store
 
 SAMPLE_FPS = 2
 SEGMENT_S = 10
 SEGMENT_COUNT = 3
+# The options of FFmpeg's muxer.
+CONTAINERS = {
+    "mp4": "-f mp4",
+    "fragmented": "-f mp4 -movflags frag_keyframe+delay_moov",
+    "matroska": "-f matroska",
+}
 _LOG_SIGMA = 1.0
 _DAMAGE_BYTES = 20_000
 
@@ -65,7 +71,8 @@ class SegmentLibrary:
     `footage_paths` are videos to encode. Without any, FFmpeg's test pattern with grain is used.
     """
 
-    def __init__(self, directory: Path, footage_paths: list[Path]) -> None:
+    def __init__(self, directory: Path, footage_paths: list[Path], container: str = "mp4") -> None:
+        self._container = container
         self._directory = directory / f"{zlib.crc32(repr(footage_paths).encode()):08x}"
         self._footage_paths = footage_paths
         self._audio_path = self._directory / "audio.m4a"
@@ -74,7 +81,7 @@ class SegmentLibrary:
             segments = list(itertools.product(ENCODINGS, range(SEGMENT_COUNT)))
             with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
                 list(pool.map(self._encode_segment, *zip(*segments, strict=True)))
-            _run_ffmpeg("-f lavfi -i anoisesrc=d=60:r=48000 -b:a 96k", self._audio_path)
+            run_ffmpeg("-f lavfi -i anoisesrc=d=60:r=48000 -b:a 96k", self._audio_path)
 
     def read_checksums(self, recording: Recording) -> list[int]:
         """Return the CRC-32 of each sampled frame, as a plain PyAV loop gives it."""
@@ -83,16 +90,17 @@ class SegmentLibrary:
         return [value for index in recording.list_segments() for value in checksums[index]]
 
     def write_recording(self, recording: Recording, path: Path) -> None:
-        """Write an MP4 file. Those with an even `first_segment` have their index at the start."""
+        """An MP4 file with an even `first_segment` has its index at the start."""
         paths = (self.get_path(recording.encoding, index) for index in recording.list_segments())
         list_path = path.with_suffix(".txt")
         list_path.write_text("".join(f"file '{path}'\n" for path in paths))
-        _run_ffmpeg(
+        run_ffmpeg(
             "-f concat -safe 0 -auto_convert 0 -i",
             list_path,
             f"-stream_loop -1 -t {recording.duration_s} -i",
             self._audio_path,
-            "-c copy -f mp4" + " -movflags faststart" * (recording.first_segment % 2 == 0),
+            f"-c copy {CONTAINERS[self._container]}",
+            "-movflags faststart" * (self._container == "mp4" and recording.first_segment % 2 == 0),
             path,
         )
         list_path.unlink()
@@ -110,7 +118,7 @@ class SegmentLibrary:
             self.get_path(encoding, index),
             f"{encoding.height * 16 // 9}:{encoding.height}",
         )
-        _run_ffmpeg(
+        run_ffmpeg(
             *source,
             f"-ss {index} -an -frames:v {SEGMENT_S * FRAME_RATE}",
             f"-vf fps={FRAME_RATE},scale={size},setsar=1,noise=alls=3:allf=t,format=yuv420p",
@@ -148,7 +156,7 @@ def upload_recordings(
     store, encodings = open_store(bucket_uri), rng.permutation(np.array(ENCODINGS))
 
     def upload_recording(index: int, duration_s: int, is_damaged: bool) -> Recording:
-        key, first_segment = f"inputs/{index}.mp4", int(rng.integers(SEGMENT_COUNT))
+        key, first_segment = f"inputs/{index}", int(rng.integers(SEGMENT_COUNT))
         encoding = encodings[index % len(encodings)]
         recording = Recording(
             f"{bucket_uri}/{key}", encoding, first_segment, duration_s, is_damaged
@@ -181,9 +189,3 @@ def _damage_keyframe(path: Path) -> None:
     with path.open("r+b") as file:
         file.seek(offset + size_bytes - damage_bytes)
         file.write(bytes(damage_bytes))
-
-
-def _run_ffmpeg(*arguments: str | Path) -> None:
-    """Run the `ffmpeg` command. Strings in `arguments` are split at spaces, and paths are not."""
-    words = [[str(item)] if isinstance(item, Path) else item.split() for item in arguments]
-    subprocess.run(["ffmpeg", "-v", "error", "-y", *itertools.chain(*words)], check=True)

@@ -40,6 +40,7 @@ class Cluster:
     ) -> None:
         # By `committed_count`: when a status of the latest job first had it, at most 0.5 s late.
         self.output_times_s: dict[int, float] = {}
+        self.status: headrace.JobStatus | None = None
         os.environ["HEADRACE_TOKEN"] = secrets.token_hex(32)
         os.environ["HEADRACE_FORCE_TLS"] = str(int(use_tls))
         self.address = find_free_address()
@@ -65,11 +66,14 @@ class Cluster:
     def __exit__(self, *_: object) -> None:
         self._cleanup.close()
 
-    def time_job(self, pipeline: headrace.Pipeline, timeout_s: float) -> float:
+    def time_job(
+        self, pipeline: headrace.Pipeline | headrace.CombinedPipeline, timeout_s: float
+    ) -> float:
         """Return the seconds from the submission of `pipeline` to its final commit."""
         self.output_times_s = {}
 
         def record_status(status: headrace.JobStatus) -> None:
+            self.status = status
             self.output_times_s.setdefault(status.committed_count, time.monotonic() - start_time)
 
         with self.cpu_account:

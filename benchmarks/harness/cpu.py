@@ -1,6 +1,7 @@
 """Accounts for every core-second of a run: by process, in the kernel, idle or stolen."""
 
 import contextlib
+import itertools
 import os
 import threading
 from collections import Counter
@@ -59,6 +60,13 @@ class CpuAccount:
         ticks["stolen"] = totals["stolen"]
         ticks["other"] = totals["all"] - ticks.total()
         return {name: round(100 * count / totals["all"], 1) for name, count in ticks.items()}
+
+    def list_idle_shares(self) -> list[float]:
+        """Return the idle percentage of the cores in each tenth of the run."""
+        samples = self._core_samples
+        edges = [samples[(len(samples) - 1) * index // 10] for index in range(11)]
+        differences = (end - start for start, end in itertools.pairwise(edges))
+        return [round(100 * ticks["idle"] / max(1, ticks["all"]), 1) for ticks in differences]
 
     def _sample_until_stopped(self) -> None:
         move_to_spare_cores()

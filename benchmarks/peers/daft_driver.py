@@ -10,7 +10,6 @@ from daft import DataType, Series, col
 from benchmarks.clips.stages import Model
 from benchmarks.peers.frames import prefetch_batches, read_frame_batches
 from benchmarks.peers.job import PeerJob
-from benchmarks.video.brightness import FRAME_SIZE, compute_brightness
 
 _INPUTS_PER_TASK = {"images": 512}
 
@@ -37,7 +36,7 @@ def embed_clips(job: PeerJob) -> None:
                 batches.append(pa.record_batch(columns))
             return _group_by_input(pa.concat_batches(batches))
 
-    _start_runtime(job)
+    start_runtime(job)
     with job.record_wall_time():
         manifest = daft.read_parquet(str(job.input_path)).into_batches(inputs_per_task)
         clips = manifest.select("id", FusedEmbedder().embed_uris(col("uri")).alias("row"))
@@ -46,24 +45,7 @@ def embed_clips(job: PeerJob) -> None:
         output.write_parquet(job.output_directory)
 
 
-def decode_videos(job: PeerJob) -> None:
-    @daft.func.batch(return_dtype=DataType.float64(), batch_size=64, use_process=False)
-    def measure_frames(images: Series) -> np.ndarray:
-        column = images.to_arrow()
-        pixels = getattr(column, "storage", column).flatten().to_numpy()
-        return compute_brightness(pixels.reshape(len(images), *FRAME_SIZE, 3))
-
-    _start_runtime(job)
-    # With the default of 8 parallel scans on 8 cores, the reader deadlocks while opening a file.
-    daft.set_execution_config(scantask_max_parallel=job.cpu_count // 2)
-    with job.record_wall_time():
-        frames = daft.read_video_frames(f"{job.input_path}/*.mp4", *FRAME_SIZE)
-        brightness = measure_frames(col("data")).alias("brightness")
-        output = frames.select(col("path").alias("uri"), "frame_index", brightness)
-        output.write_parquet(job.output_directory)
-
-
-def _start_runtime(job: PeerJob) -> None:
+def start_runtime(job: PeerJob) -> None:
     os.environ["DAFT_MEMORY_LIMIT"] = str(job.memory_bytes)
     daft.set_runner_native(num_threads=job.cpu_count)
     daft.set_execution_config(parquet_target_row_group_size=16 << 20)

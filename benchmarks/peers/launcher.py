@@ -6,6 +6,8 @@ It needs root, `unshare`, `ip` and `uv`.
 import contextlib
 import os
 import pickle
+import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -34,11 +36,13 @@ _ENVIRONMENT = {
     "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0",  # Keeps the node IP at 127.0.0.1 on Linux too.
     "DO_NOT_TRACK": "1",
     "DAFT_ANALYTICS_ENABLED": "0",
+    "DAFT_PROGRESS_BAR": "0",
     "AWS_EC2_METADATA_DISABLED": "true",
     # Tuning: glibc reuses frame buffers instead of page-faulting on each allocation.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
     "NUMPY_MADVISE_HUGEPAGE": "0",
+    "OPENBLAS_NUM_THREADS": "1",
 }
 
 
@@ -52,13 +56,31 @@ def install_peers() -> None:
     subprocess.run(["uv", "pip", "install", *options], check=True)
 
 
-def run_driver(entry_point: str, job: PeerJob) -> int:
+def is_in_namespace() -> bool:
+    """Return whether loopback is the only network of this process."""
+    return [name for _, name in socket.if_nameindex()] == ["lo"]
+
+
+def enter_namespace() -> None:
+    """Start this program again without a network, so that peers can reach its servers."""
+    os.execvp("unshare", [*_build_namespace_command(), *sys.orig_argv])
+
+
+def _build_namespace_command() -> list[str]:
+    options = ["--mount"] if is_in_namespace() else ["--net", "--mount"]
+    return ["unshare", *options, "sh", "-c", _NAMESPACE_SETUP, "sh"]
+
+
+def run_driver(entry_point: str, job: PeerJob, *, uses_own_python: bool = False) -> int:
     """Call the "module:function" `entry_point` with `job`, and return its tree's peak bytes."""
     # Without this file in HOME, Ray queries cloud metadata even with usage statistics disabled.
     (job.run_directory / "ray_bootstrap_config.yaml").write_text("{}")
-    command = ["unshare", "--net", "--mount", "sh", "-c", _NAMESPACE_SETUP, "sh"]
-    command += [_PYTHON, "-c", _DRIVER_SOURCE, entry_point]
+    python = sys.executable if uses_own_python else _PYTHON
+    command = [*_build_namespace_command(), python, "-c", _DRIVER_SOURCE, entry_point]
     environment = os.environ | _ENVIRONMENT | {"HOME": str(job.run_directory)}
+    if ffmpeg_path := "spdl" in entry_point and shutil.which("ffmpeg"):
+        # SPDL loads the shared libraries of an installed FFmpeg.
+        environment["LD_LIBRARY_PATH"] = str(Path(ffmpeg_path).resolve().parents[1] / "lib")
     driver = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE)
     with driver.stdin:
         pickle.dump(job, driver.stdin)

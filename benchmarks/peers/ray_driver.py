@@ -8,13 +8,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import ray
 from ray.data import ActorPoolStrategy, DataContext, TaskPoolStrategy
-from ray.data._internal.datasource.video_datasource import VideoDatasource
 from ray.data._internal.execution import streaming_executor_state
 
 from benchmarks.clips.stages import Model
 from benchmarks.peers.frames import BATCH_ROWS, Batch, prefetch_batches, read_frame_batches
 from benchmarks.peers.job import PeerJob
-from benchmarks.video.brightness import FRAME_SIZE, compute_brightness
 
 
 @dataclass(frozen=True)
@@ -60,7 +58,7 @@ def embed_clips(job: PeerJob) -> None:
         yield from read_frame_batches(job.workload, batch["id"], batch["uri"])
 
     tuning = _TUNINGS.get(job.name, Tuning())
-    _start_runtime(job, tuning.object_store_share)
+    start_runtime(job, tuning.object_store_share)
     with job.record_wall_time():
         manifest, block_rows = pq.read_table(job.input_path), tuning.inputs_per_task
         offsets = range(0, len(manifest), block_rows)
@@ -89,26 +87,7 @@ def embed_clips(job: PeerJob) -> None:
         )
 
 
-def decode_videos(job: PeerJob) -> None:
-    def measure_batch(batch: Batch) -> Batch:
-        brightness = compute_brightness(batch["frame"])
-        return {"uri": batch["path"], "frame_index": batch["frame_index"], "brightness": brightness}
-
-    _start_runtime(job, object_store_share=0.3)
-    with job.record_wall_time():
-        # The source of `read_videos`, which has no option for one decoder thread per task.
-        source = VideoDatasource(
-            str(job.input_path),
-            include_paths=True,
-            resize=FRAME_SIZE,
-            decord_load_args={"num_threads": 1},
-        )
-        # With whole CPUs, the reservation for the next operator leaves 3 of 8 cores idle.
-        frames = ray.data.read_datasource(source, num_cpus=0.6)
-        frames.map_batches(measure_batch, batch_size=None).write_parquet(str(job.output_directory))
-
-
-def _start_runtime(job: PeerJob, object_store_share: float) -> None:
+def start_runtime(job: PeerJob, object_store_share: float) -> None:
     os.environ["ARROW_DEFAULT_MEMORY_POOL"] = "system"
     object_store_bytes = int(job.memory_bytes * object_store_share)
     ray.init(

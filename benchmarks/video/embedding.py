@@ -1,7 +1,6 @@
-"""Embeds sampled frames of real H.264, or photos, in Headrace and in tuned references.
+"""Embeds sampled frames of real H.264, or photos, in Headrace and in a tuned process pool.
 
-The model "resnet18" needs torch. The engines other than "headrace" and "pool" run in the peers'
-environment, and only with the trivial model. The time includes loading the model.
+The model "resnet18" needs torch. The time includes loading the model.
 """
 
 import multiprocessing
@@ -26,11 +25,9 @@ from benchmarks.harness.cores import reserve_spare_cores
 from benchmarks.harness.report import format_report
 from benchmarks.harness.topology import Worker
 from benchmarks.harness.trial import Result
-from benchmarks.peers.launcher import install_peers, run_driver
-from benchmarks.video.brightness import FRAME_SIZE
 from benchmarks.video.inputs import generate_sources, join_videos, link_inputs
 from benchmarks.video.models import MODELS
-from benchmarks.video.readers import Sampling
+from benchmarks.video.readers import FRAME_SIZE, Sampling
 from benchmarks.video.references import ReferenceJob, run_pool
 
 
@@ -50,16 +47,8 @@ JOBS = {
     "recording": Job("parts", 180 / 16, Sampling(fps=1)),
     "photos": Job("photos", 256),
 }
-# The function and the reader of each engine that runs in the peers' environment.
-PEERS = {
-    "decord": ("run_pool", "decord"),
-    "ray-pyav": ("run_ray", "pyav"),
-    "ray-decord": ("run_ray", "decord"),
-    "daft-pyav": ("run_daft", "pyav"),
-    "daft-decord": ("run_daft", "decord"),
-}
 # The greatest difference from the pool's embeddings, relative to their magnitude. The size of a
-# batch changes the rounding. Decord has another scaler, and Headrace scales a JPEG as it decodes.
+# batch changes the rounding. Headrace scales a JPEG file with other rounding.
 _ROUNDING_TOLERANCE, _SCALER_TOLERANCE = 1e-4, 0.05
 
 
@@ -102,13 +91,9 @@ def run_engine(engine: str, job: ReferenceJob, slot_count: int) -> tuple[float, 
         return run_headrace(replace(job, input_path=input_path), slot_count)
     if engine == "headrace":
         return run_headrace(job, slot_count)
-    if engine == "pool":
-        process = multiprocessing.get_context("spawn").Process(target=run_pool, args=[job])
-        process.start()
-        process.join()
-    else:
-        function_name, reader = PEERS[engine]
-        run_driver(f"benchmarks.video.references:{function_name}", replace(job, reader=reader))
+    process = multiprocessing.get_context("spawn").Process(target=run_pool, args=[job])
+    process.start()
+    process.join()
     return job.read_wall_time()[1], pq.read_table(job.output_directory), Counter()
 
 
@@ -127,7 +112,6 @@ def count_wrong_rows(table: pa.Table, expected: pa.Table, tolerance: float) -> i
 @click.command()
 @click.argument("job_names", type=click.Choice(list(JOBS)), nargs=-1, required=True)
 @click.option("--model", type=click.Choice(list(MODELS)), default="resnet18", show_default=True)
-@click.option("--peer", "peers", type=click.Choice(list(PEERS)), multiple=True)
 @click.option("--cores", type=int, help="Use the first of the allowed cores.  [default: all]")
 @click.option("--memory-mib", type=int, help="The worker's budget.  [default: 1024 per core]")
 @click.option("--slots", default=0, help="Give the model a resource with this many slots.")
@@ -135,7 +119,7 @@ def count_wrong_rows(table: pa.Table, expected: pa.Table, tolerance: float) -> i
 @click.option("--repeats", default=3, show_default=True)
 @click.option("--seed", type=int, help="The first repeat's seed.  [default: random]")
 @click.option("--data", type=Path, help="Keep the encoded files here, on the file system of /tmp.")
-def main(job_names, model, peers, cores, memory_mib, slots, scale, repeats, seed, data) -> None:
+def main(job_names, model, cores, memory_mib, slots, scale, repeats, seed, data) -> None:
     """Run JOB_NAMES in each engine in turn. `speedup` is the pool's time over the engine's.
 
     If --cores leaves two cores, the memory sampler runs on them. The pool has no sampler.
@@ -145,8 +129,6 @@ def main(job_names, model, peers, cores, memory_mib, slots, scale, repeats, seed
     cpu_count = len(os.sched_getaffinity(0))
     memory_bytes = (memory_mib or 1024 * cpu_count) << 20
     first_seed = secrets.randbelow(10**6) if seed is None else seed
-    if peers:
-        install_peers()
     results = []
     with tempfile.TemporaryDirectory(prefix="bench-") as root_directory:
         for trial_seed in range(first_seed, first_seed + repeats):
@@ -161,7 +143,7 @@ def main(job_names, model, peers, cores, memory_mib, slots, scale, repeats, seed
                     *(name, directory / "inputs", directory, cpu_count, memory_bytes, None),
                     *(reader, model, job.sampling),
                 )
-                engines = ["headrace", *["headrace-joined"] * (name == "recording"), *peers]
+                engines = ["headrace", *["headrace-joined"] * (name == "recording")]
                 results += compare_engines(engines, reference_job, slots)
                 shutil.rmtree(directory)
     print(format_report(results))
@@ -176,12 +158,9 @@ def compare_engines(engines: list[str], job: ReferenceJob, slot_count: int) -> l
         wall_s, table, violations = run_engine(engine, engine_job, slot_count)
         if engine == "pool":
             pool_s, expected = wall_s, table
-        is_exact = "decord" not in engine and job.reader != "pillow"
-        tolerance = _ROUNDING_TOLERANCE if is_exact else _SCALER_TOLERANCE
-        wrong_count = count_wrong_rows(table, expected, tolerance)
-        # After a seek in an open GOP, decord returns other frames. Its time counts nevertheless.
-        violations["wrong_rows"] = 0 if "decord" in engine else wrong_count
-        metrics = {"speedup": pool_s / wall_s, "wall_s": wall_s, "wrong_rows": wrong_count}
+        tolerance = _SCALER_TOLERANCE if job.reader == "pillow" else _ROUNDING_TOLERANCE
+        violations["wrong_rows"] = count_wrong_rows(table, expected, tolerance)
+        metrics = {"speedup": pool_s / wall_s, "wall_s": wall_s}
         results.append(Result(f"{job.name}/{engine}", metrics, dict(+violations)))
         print(results[-1], file=sys.stderr)
     return results

@@ -4,12 +4,12 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 
-from benchmarks.video.brightness import FRAME_SIZE
-
 FRAME_RATE = 30
+FRAME_SIZE = (224, 224)
 
 
 @dataclass(frozen=True)
@@ -25,12 +25,12 @@ class Sampling:
         return list(range(0, total_count, round(FRAME_RATE / self.fps) if self.fps else 1))
 
 
-def read_with_pyav(path: Path, sampling: Sampling) -> Iterator[tuple[int, np.ndarray]]:
+def read_with_pyav(file: Path | BinaryIO, sampling: Sampling) -> Iterator[tuple[int, np.ndarray]]:
     """Decode up to the last selected frame, and convert only the selected ones."""
     import av
 
     reformatter = av.video.reformatter.VideoReformatter()
-    with av.open(path) as container:
+    with av.open(file) as container:
         stream = container.streams.video[0]
         stream.cctx.thread_count = 1
         indices = set(sampling.select_indices(stream.frames))
@@ -40,15 +40,6 @@ def read_with_pyav(path: Path, sampling: Sampling) -> Iterator[tuple[int, np.nda
                 yield index, resized.to_ndarray()
 
 
-def read_with_decord(path: Path, sampling: Sampling) -> Iterator[tuple[int, np.ndarray]]:
-    import decord
-
-    height, width = FRAME_SIZE
-    reader = decord.VideoReader(str(path), width=width, height=height, num_threads=1)
-    indices = sampling.select_indices(len(reader))
-    return zip(indices, reader.get_batch(indices).asnumpy(), strict=True)
-
-
 def read_with_pillow(path: Path, _: Sampling) -> Iterator[tuple[int, np.ndarray]]:
     """Decode the whole image, and then scale it."""
     from PIL import Image
@@ -56,4 +47,4 @@ def read_with_pillow(path: Path, _: Sampling) -> Iterator[tuple[int, np.ndarray]
     yield 0, np.asarray(Image.open(path).resize(FRAME_SIZE[::-1], Image.Resampling.BILINEAR))
 
 
-READERS = {"pyav": read_with_pyav, "decord": read_with_decord, "pillow": read_with_pillow}
+READERS = {"pyav": read_with_pyav, "pillow": read_with_pillow}

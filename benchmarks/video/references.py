@@ -1,7 +1,4 @@
-"""The same job in a tuned process pool, in Ray Data and in Daft.
-
-Start Ray and Daft only through `benchmarks.peers.launcher.run_driver`.
-"""
+"""The same job in a tuned process pool."""
 
 import ctypes
 import functools
@@ -51,46 +48,6 @@ def run_pool(job: ReferenceJob) -> None:
         with ProcessPoolExecutor(job.cpu_count, initializer=tune_process) as pool:
             table = pa.concat_tables(pool.map(job.embed_file, job.list_paths()))
         pq.write_table(table, job.output_directory / "rows.parquet")
-
-
-def run_ray(job: ReferenceJob) -> None:
-    import ray
-
-    from benchmarks.peers.ray_driver import _start_runtime
-
-    _start_runtime(job, object_store_share=0.1)
-    # Start the worker processes, as a running cluster has.
-    ray.data.range(4 * job.cpu_count, override_num_blocks=4 * job.cpu_count).map(dict).count()
-    with job.record_wall_time():
-        items = [{"uri": str(path)} for path in job.list_paths()]
-        uris = ray.data.from_items(items, override_num_blocks=min(len(items), 8 * job.cpu_count))
-        rows = uris.map_batches(
-            lambda batch: pa.concat_tables(map(job.embed_file, batch["uri"])), batch_size=None
-        )
-        rows.write_parquet(str(job.output_directory))
-
-
-def run_daft(job: ReferenceJob) -> None:
-    import daft
-
-    from benchmarks.peers.daft_driver import _start_runtime
-
-    embedding_type = daft.DataType.list(daft.DataType.float32())
-    row_type = daft.DataType.struct(
-        {"frame_index": daft.DataType.int64(), "embedding": embedding_type}
-    )
-
-    @daft.cls(max_concurrency=job.cpu_count, use_process=True)
-    class Embedder:
-        @daft.method.batch(return_dtype=daft.DataType.list(row_type), batch_size=1)
-        def embed_uris(self, uris: daft.Series) -> list:
-            return [job.embed_file(uri).drop("uri").to_pylist() for uri in uris.to_pylist()]
-
-    _start_runtime(job)
-    with job.record_wall_time():
-        uris = daft.from_pydict({"uri": list(map(str, job.list_paths()))}).into_batches(1)
-        rows = uris.with_column("row", Embedder().embed_uris(daft.col("uri"))).explode("row")
-        rows.select("uri", daft.col("row").unnest()).write_parquet(job.output_directory)
 
 
 def tune_process() -> None:

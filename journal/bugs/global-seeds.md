@@ -38,6 +38,9 @@ records the state when it is imported, and a generator counts as unseeded if tha
 functions instead: `random`'s generator gets a class that intercepts `seed` and `setstate` below the bound methods, and numpy gets a bit generator that does. Each seed first compares the state with the last unseeded one.
 That also finds a draw after a temporary seed has been undone.
 
+**Fix for a copied state.** A constructor that copied the global state into a generator of its own drew nothing from the global one, and got other weights in each executor. A read of the unseeded state now counts
+as a draw, unless the constructor restores that state, as a temporary seed does. Refusing every read would have refused that common idiom.
+
 **Limit.** The seed of torch does not apply if torch is first imported in the constructor. A name that a constructor draws from torch is not unique.
 Draws in calls are never seeded, also those for weights that a function creates lazily: they cannot be told from an augmentation, which must differ between executors. The guarantees state that.
 

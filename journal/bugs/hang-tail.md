@@ -17,6 +17,20 @@ A job with five hangs in a model of three slots ends after 278 s, and was unfini
 
 **Wrong guess.** Preempted calls lose little: see [stalled-calls.md](../stalled-calls.md).
 
-**Limit.** While valid or unclassified inputs remain, two timeouts decide nothing, so 24 of the 60 inputs had a third. Many hangs in an async stage remain a known issue.
+**A third timeout.** While inputs waited for their first attempt, the job counted as having other work, so second timeouts decided nothing and were stale afterwards.
+They are now compared with the job's latest outcome instead of the current time. With 40 hangs and 8 executors, 112 timeouts became 80 (simulated).
+
+**Async stages.** With 100 hangs, one worker and `timeout_s=20`, the job had no entry after 100 s, and ran on for dozens of timeouts. A trace showed two causes.
+
+1. With one worker, the confirming attempt runs as a canary. The worker took its timeout for that of a committed input, and concluded that timeouts break their executor.
+   No later timeout counted, and all inputs were retried in isolation, in turn. A confirming attempt is now judged like a probe.
+2. A timed-out async call is repeated twice in place, so each attempt takes three timeouts.
+
+| One run each, on two shared cores | 100 inputs that always hang; the valid ones end at 14 s | 40 inputs of 200 rows; 2% of all calls hang, `timeout_s=2` |
+|---|---|---|
+| Fix of 1 (chosen) | 90 s, in two runs | 16 s, measured before it |
+| Also: an attempt younger than `timeout_s` starts again instead, until timeouts prove transient (the commit "Try restarting a young async attempt") | 51 s | 33 inputs after 31 s; unfinished after 200 s in another run |
+
+Calls of a service that hang at random are far more common than inputs that always hang, so the repetitions stay.
 
 **Test.** `tests/worker/test_stalls.py` and `tests/coordinator/test_hanging_inputs.py`.

@@ -12,7 +12,7 @@ The later part is a new stream, which is not the selected one, or its packets fa
 
 ## Fix
 
-`later_parts.py` reads up to 4 MiB after the last valid packet. In MPEG-TS, a stream of the same kind that the program tables declare there, and neither at the start nor just before, is a lost part. In Ogg, it is a first page with a complete data page after it. The input gets an error entry.
+`later_recordings.py` reads up to 4 MiB after the last valid packet. In MPEG-TS, a stream of the same kind that the program tables declare there, and neither at the start nor just before, is a lost part. In Ogg, it is a first page with a complete data page after it. The input gets an error entry.
 
 The first version took any data page for a lost part, and refused recordings that stop within it. Decoding the later part with a second demuxer was not built: selection and splitting assume one stream.
 

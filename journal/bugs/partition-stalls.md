@@ -22,6 +22,11 @@ If no other route exists, a disabled stage may be one that the worker fuses with
 layouts stalled because the only decoder wrote its own inputs, and the last stage could not reach it. Such a worker now gets another writer for the rest of the job.
 An independent test moved a partition to the substitute worker, which stopped commits for 60 s. Suspensions now end once no route remains.
 
+**An input without rows in fused stages.** A test of chains stalled in 6 of 46 runs under load, with up to 50 inputs without rows repeating on the first worker.
+The guess that the stage was never disabled was wrong. A job in which no input has a row stalled every time, and showed two causes. An executor sent a segment without rows to the queue of the
+last *row* that it had emitted, and a new executor to the queue after all fused stages, from which no relay exists. The task's split now sets the destination at the start of each input.
+And a relay needed an open link, which only an offer of rows opened. It now dials the assigned peers itself (`test_job_without_any_row_finishes_if_its_fused_stages_cannot_reach_the_writer`).
+
 **A decoder's own writer.** An independent test of chains found that a job waited if its only usable decoder also wrote and could not reach the store,
 although another writer could. If the writers of all usable lease holders are stalled and another is not, they now get that one, which restarts their
 uncommitted inputs. They keep it until it stalls or leaves, since a return on a timer would restart long inputs for ever.

@@ -30,3 +30,9 @@ The protocol version is 3.
 
 **Tests.** `tests/coordinator/test_rounds.py` (the three tests that use `run_expanded_job`), and
 `test_call_waits_only_for_the_timeout_of_its_attempt` in `tests/executor/test_retries.py`.
+
+## An async input that needs two windows
+
+Before a job's first commit, the coordinator grants twice the outage that it has seen, and a recovery in the executor earns twice its own wait. A call took the larger of the two.
+Each is only a piece of the window: with windows of 20 s, a grant of 17 s and a recovery after 7 s, the calls that the second window refused needed 27 s and gave up after 17.
+The input then started again, and used another window. The two are now added. Restarting a call's clock at each recovery was the first idea, but gives 24 s there.

@@ -83,7 +83,7 @@ class TimedModel(_WaitingExecutor, BatchExecutor):
         duration_s = self.scenario.workload.row_s * len(rows)
         self.busy_s += duration_s
         yield duration_s
-        committed = self.host.worker.world.table.outputs
+        committed = self.host.worker.world.tables[0].outputs
         self.scenario.call_times_s += [self.clock.now_s] * len(rows)
         for row in rows:
             if row.position not in committed:

@@ -116,7 +116,7 @@ def run_churn(
     while not cluster.has_succeeded:
         clock.run_next_timer()
         assert clock.now_s < deadline_s, describe_stall(cluster)
-    outputs = cluster.world.table.outputs
+    outputs = cluster.world.tables[0].outputs
     times_s = sorted(time_s for key, time_s in scenario.row_times_s.items() if key[0] in outputs)
     end_s = times_s[int(_STEADY_WORK_SHARE * len(times_s))]
     start_s = min(workload.load_s + 10, end_s / 2)

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.units import KIB, MIB
 from simulation.churn.executors import StreamingDecoder, TimedModel
-from simulation.scenario import Defect, InputProfile, Scenario, build_stages, make_splittable
+from simulation.scenario import Defect, InputProfile, Scenario, make_splittable
+from simulation.trees import Path, build_tree
 
 # "kill" closes a worker's connections, "silent" sends nothing, and "drain" is SIGTERM with notice.
 RemovalMode = Literal["kill", "silent", "drain"]
@@ -35,6 +36,8 @@ class ChurnWorkload:
     decode_speedup: float = 10.0
     is_decoder_computing: bool = False
     has_ordered_stage: bool = False
+    # Further tables, each with a fast stage after the decoder. The goodput counts only the model.
+    sibling_count: int = 0
     # The share of the workers that is replaced per minute, until `churn_end_s`.
     churn_share: float = 0.25
     churn_end_s: float = 3600.0
@@ -51,7 +54,13 @@ class ChurnScenario(Scenario):
     decoder_index = 0
 
     def __init__(self, workload: ChurnWorkload, random: Random) -> None:
-        stages = build_stages(["flat_map", "model", "ordered"][: 2 + workload.has_ordered_stage])
+        path: Path = ((0, "flat_map"), (0, "model"), (0, "ordered"))[
+            : 2 + workload.has_ordered_stage
+        ]
+        siblings: list[Path] = [
+            (path[0], (1 + index, "map")) for index in range(workload.sibling_count)
+        ]
+        stages = build_tree([path, *siblings])
         stages = [replace(stage, timeout_s=workload.timeout_s) for stage in stages]
         stages = make_splittable(stages) if workload.part_s else stages
         workers = [

@@ -20,6 +20,7 @@ __all__ = [
     "AuthenticationError",
     "Client",
     "ClusterStatus",
+    "CombinedPipeline",
     "ConfigurationError",
     "CoordinatorUnreachableError",
     "HeadraceError",
@@ -29,6 +30,7 @@ __all__ = [
     "LocalCluster",
     "ManifestError",
     "Pipeline",
+    "combine",
     "delete_inputs",
     "export_table",
     "from_items",
@@ -44,10 +46,12 @@ __all__ = [
 _LAZY_MODULES = {
     "Client": "client.client",
     "ClusterStatus": "protocol.messages.status",
+    "CombinedPipeline": "pipeline.combination",
     "Job": "client.job",
     "JobStatus": "protocol.messages.status",
     "LocalCluster": "client.local",
     "Pipeline": "pipeline.builder",
+    "combine": "pipeline.combination",
     "delete_inputs": "table.commit.deletion",
     "export_table": "export.api",
     "from_items": "pipeline.readers",
@@ -65,6 +69,7 @@ if TYPE_CHECKING:
     from headrace.client.local import LocalCluster
     from headrace.export.api import export_table
     from headrace.pipeline.builder import Pipeline
+    from headrace.pipeline.combination import CombinedPipeline, combine
     from headrace.pipeline.readers import (
         from_items,
         read_delta,
@@ -76,9 +81,13 @@ if TYPE_CHECKING:
     from headrace.protocol.messages.status import ClusterStatus, JobStatus
     from headrace.table.commit.deletion import delete_inputs
     from headrace.table.reading.lookup import read_outputs
+
+    __version__: str
 else:
 
     def __getattr__(name: str) -> object:
+        if name == "__version__":
+            return importlib.import_module(f"{__name__}.protocol.release").VERSION
         if name not in _LAZY_MODULES:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
         return getattr(importlib.import_module(f"{__name__}.{_LAZY_MODULES[name]}"), name)

@@ -9,6 +9,7 @@ PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
 PR_SET_CHILD_SUBREAPER = 36
 PR_SET_NO_NEW_PRIVS = 38
+PR_SET_PTRACER = 0x59616D61
 
 # malloc reuses a freed block up to this size without a system call or page faults.
 MMAP_THRESHOLD_BYTES = 32 << 20

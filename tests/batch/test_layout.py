@@ -6,6 +6,7 @@ import pickle
 
 import msgspec
 import numpy as np
+import pandas
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -20,7 +21,7 @@ from headrace.batch.columns import (
 )
 from headrace.batch.framing import frame_values
 from headrace.batch.layout import decode_records, encode_record
-from headrace.errors import ProtocolError, StageOutputError
+from headrace.errors import ProtocolError, StageContractError, StageOutputError
 
 
 def write_record(record):
@@ -174,3 +175,12 @@ def test_row_size_includes_nested_arrays():
     columns = convert_to_columns({"masks": [{"pixels": np.zeros(1_000_000, np.uint8)}]})
 
     assert columns.estimate_row_bytes() >= 1_000_000
+
+
+@pytest.mark.parametrize(
+    ("output", "remedy"),
+    [({"model": "v1"}, r"\[value\] \* row_count"), (pandas.DataFrame({"x": [1, 2]}), "to_numpy")],
+)
+def test_refused_batch_result_names_its_remedy(output, remedy):
+    with pytest.raises(StageContractError, match=remedy):
+        validate_batch_output(output, "stage", 2)

@@ -6,6 +6,7 @@ from click.testing import CliRunner
 from headrace.cli import main
 from headrace.cli.run import follow_job
 from headrace.protocol.messages.status import JobStatus
+from tests.support.commands import run_headrace
 from tests.support.table_runs import ERROR, TWO_ROWS, TableRun, run_job
 
 
@@ -36,3 +37,17 @@ def test_summary_has_the_message_of_a_succeeded_job(capsys):
     follow_job(lambda on_status: status)
 
     assert "deleted 3 inputs" in capsys.readouterr().out
+
+
+def test_table_commands_pass_arguments_to_a_pipeline_file(tmp_path):
+    source = "hr.from_items([1, 2]).write_delta(sys.argv[1])"
+    (tmp_path / "job.py").write_text(f"import sys\nimport headrace as hr\npipeline = {source}\n")
+    run_headrace(tmp_path, "run", "job.py", "--memory=1GiB", "--", "--table")
+
+    results = [
+        run_headrace(tmp_path, command, "job.py", "--", "--table").stdout
+        for command in ("verify", "errors", "compact", "vacuum")
+    ]
+
+    assert "Verified: 2 inputs" in results[0]
+    assert "Error entries: 0" in results[1]

@@ -47,6 +47,12 @@ def test_executors_that_share_one_core_are_told_to_add_a_core():
     assert "add a core (+100%)" in read_advice({"a": (build_reports(0.1, 0.2, 0.49, 0.1), gains)})
 
 
+def test_advice_to_add_a_core_names_no_idle_cores():
+    gains = PlanGains(0.38, 0.0, {}, limiting_stage=2, idle_cores=1.7)
+
+    assert read_advice({"a": (build_reports(0.1, 0.2, 0.99, 0.1), gains)}).endswith("core (+38%).")
+
+
 def test_advice_is_for_the_kind_of_worker_that_limits_the_job():
     decoder = build_reports(0.1, 0.3, None, None), PlanGains(1.0, 0.0, {}, 1, 0.0)
     model = build_reports(None, None, 1.0, 0.1), PlanGains(0.0, 0.0, {"model": 1.0}, 2, 3.0)

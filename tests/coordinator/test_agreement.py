@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from headrace.coordinator.agreement import VOTE_TIMEOUT_S, Agreement
 from headrace.coordinator.commands import Outbox
+from headrace.coordinator.observation_records import ObservationRecord
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.protocol.messages import control
 from headrace.protocol.messages.observation import (
@@ -43,14 +44,15 @@ class Electorate:
     def __init__(self, worker_ids, recorded=(), **job_options):
         self._outbox, self._membership = Outbox(), Membership(STAGES)
         spec = build_job_spec(**job_options)
-        self.agreement = Agreement(RUN_ID, spec, list(recorded), self._membership, self._outbox)
+        self.record = ObservationRecord(spec, 0, list(recorded))
+        self.agreement = Agreement(RUN_ID, spec, [self.record], self._membership, self._outbox)
         self.faults = {}
         for worker_id in worker_ids:
             self.add_worker(worker_id)
 
     @property
     def accepted(self):
-        return self.agreement.list_observations()
+        return self.record.list_observations()
 
     def add_worker(self, worker_id, **options):
         self._outbox.connection_ids[worker_id] = ord(worker_id)
@@ -169,7 +171,7 @@ def test_file_that_differs_on_all_workers_follows_on_change(build):
 
     assert "another pipeline" in results["error"].agreement.fault
     assert "volatile_files=['/" in results["error"].agreement.fault
-    assert "whose content is new" in results["reprocess"].agreement.change
+    assert "whose content is new" in results["reprocess"].record.change
     assert results["error"].accepted == results["reprocess"].accepted == []
     assert results["keep"].accepted == [build("new")]
 
@@ -180,7 +182,7 @@ def test_stale_worker_does_not_prevent_reprocessing():
     electorate.report("a", build_weights("old"))
     electorate.report("bc", build_weights("new"))
 
-    assert electorate.agreement.change
+    assert electorate.record.change
     assert electorate.accepted == []
 
 
@@ -202,6 +204,55 @@ def test_file_of_one_input_changes_with_it_until_another_input_reads_it():
     electorate.report("a", build_file("new", readers=[2]))
 
     assert "another pipeline" in electorate.agreement.fault
+
+
+def test_sidecar_that_changes_in_a_watching_job_keeps_its_narrowed_readers():
+    electorate = Electorate("a", watch_s=1)
+    electorate.report("a", build_file("old", readers=[1]))
+
+    electorate.report("a", build_file("new", readers=[1, 2]))
+    assert [(item.value, item.readers) for item in electorate.accepted] == [("new", {1})]
+    electorate.report("a", build_file("newer", readers=[2]))
+
+    assert list(electorate.faults) == ["a"]
+
+
+@pytest.mark.parametrize("is_decided", [False, True])
+def test_reconnection_does_not_reinstate_the_old_value_of_a_sidecar(is_decided):
+    electorate = Electorate("abc", watch_s=1)
+    electorate.report("abc", old := build_file("old", readers=[1]))
+
+    electorate.report("ab" if is_decided else "a", new := build_file("new", readers=[1]))
+    electorate.report("c", accepted=[old])
+    electorate.report("b", new)
+
+    assert ([item.value for item in electorate.accepted], electorate.faults) == (["new"], {})
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_new_coordinator_adopts_the_latest_value_of_a_sidecar(step):
+    previous, electorate = Electorate("a", watch_s=1), Electorate("ab", watch_s=1)
+    values = []
+    for digest in ("old", "new"):
+        previous.report("a", build_file(digest, readers=[1]))
+        values += previous.accepted
+
+    for worker_id, value in zip("ab", values[::step], strict=True):
+        electorate.report(worker_id, accepted=[value])
+
+    assert ([item.value for item in electorate.accepted], electorate.faults) == (["new"], {})
+
+
+def test_sidecar_stays_binding_if_the_worker_that_found_it_changed_leaves():
+    electorate = Electorate("ab", watch_s=1)
+    electorate.report("ab", old := build_file("old", readers=[1]))
+    electorate.report("a", build_file("new", readers=[1]))
+    electorate.agreement.remove_worker("a")
+    electorate.report("b", abstentions=[old.key])
+
+    electorate.report("b", build_file("new", readers=[2]))
+
+    assert (electorate.accepted, list(electorate.faults)) == ([old], ["b"])
 
 
 def test_files_of_single_inputs_are_limited_but_leave_room_for_shared_ones():
@@ -230,7 +281,7 @@ def test_volatile_file_is_compared_with_its_first_record(stamp, expected):
 
     electorate.report("a", replace(recorded, value=stamp))
 
-    assert (electorate.agreement.has_volatile_change, electorate.accepted) == (expected, [])
+    assert (electorate.record.has_volatile_change, electorate.accepted) == (expected, [])
 
 
 def test_new_coordinator_keeps_what_its_predecessor_accepted():

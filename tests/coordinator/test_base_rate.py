@@ -189,3 +189,67 @@ def test_suspect_awaits_no_confirmation_that_cannot_decide():
         cluster.send_heartbeat(worker_id)
 
     assert cluster.take_messages("e", control.ExpediteInputs)[-1].positions.min() == 0
+
+
+def test_one_unrelated_death_does_not_explain_every_loss_around_it():
+    cluster = ChurnCluster(3, 1, input_s=1, fatal_delays_s={0: itertools.repeat(0)})
+
+    for _ in range(6):
+        cluster.replace_worker(
+            next(i for i, k in enumerate(cluster.worker_ids) if not cluster.harness.held[k])
+        )
+        cluster.run_job(12)
+
+    assert cluster.count_suspects() > 0
+
+
+def test_error_between_the_deaths_of_a_fatal_input_does_not_make_them_its_excuse():
+    cluster = ChurnCluster(1, 2, input_s=1, fatal_delays_s={1: itertools.repeat(1)})
+    harness = cluster.harness
+    while cluster.fatal_count < 3:
+        cluster.run_job(STEP_S)
+    [worker_id] = cluster.worker_ids
+    harness.request_lease(worker_id, 1)
+    harness.report_failure(worker_id, 1, is_executor_healthy=False)
+
+    cluster.run_job(120)
+
+    assert harness.table.errors[1].error_type == "WorkerLost"
+    assert cluster.fatal_count <= 3 + 5
+
+
+def start_suspects_before_new_workers(suspect_count, fatal_delays_s=None):
+    """Return six workers, of which five have joined since the death that isolated all inputs."""
+    cluster = ChurnCluster(0, suspect_count, input_s=30, fatal_delays_s=fatal_delays_s)
+    harness = cluster.harness
+    for worker_id in "abc":
+        harness.connect_worker(worker_id)
+        harness.request_lease(worker_id, suspect_count)
+        assert len(harness.held[worker_id]) == suspect_count
+        if worker_id == "c":
+            harness.connect_worker("old")
+        harness.disconnect_worker(worker_id)
+    cluster.worker_ids = ["old", *(f"new-{index}" for index in range(5))]
+    for worker_id in cluster.worker_ids[1:]:
+        harness.connect_worker(worker_id)
+    return cluster
+
+
+def test_valid_suspects_run_in_parallel_if_most_workers_have_joined_since_the_last_death():
+    cluster = start_suspects_before_new_workers(6)
+
+    cluster.run_job(75)
+
+    assert (cluster.count_suspects(), len(cluster.harness.table.outputs)) == (6, 6)
+
+
+def test_loss_of_a_new_worker_replaces_no_loss_of_an_earlier_one():
+    fatal_counts = []
+    for position in range(2):
+        cluster = start_suspects_before_new_workers(2, {position: itertools.repeat(3)})
+        cluster.run_job(300)
+        assert list(cluster.harness.table.errors) == [position]
+        fatal_counts.append(cluster.fatal_count)
+
+    # The input at position 1 has first run on a new worker, beside that at position 0.
+    assert fatal_counts == [2, 3]

@@ -44,6 +44,8 @@ class VotingCluster(CoordinatorHarness):
         has_record &= build_observation is not None
         self.recorded = [replace(build_observation("old"), job_id="earlier")] if has_record else []
         self.accepted, self.verdicts, self.admitted_ids = [], [], set()
+        # What a worker has outside the job, if that is not its value. None if it has nothing.
+        self.survey_values, self.surveyed_ids = {}, []
         self.moved_ids, self.passes_canaries = set(), False
         for worker_id in values:
             self.connect_worker(worker_id)
@@ -90,9 +92,19 @@ class VotingCluster(CoordinatorHarness):
             self.moved_ids.add(worker_id)
             self.send_message(worker_id, control.AnnounceDrain(message.run_id))
             self.send_message(worker_id, control.Register(self.specs[worker_id], None, BitMap()))
+        elif isinstance(message, control.SurveyObservations):
+            self.surveyed_ids.append(worker_id)
+            value = self.survey_values.get(worker_id, value)
+            own = value and self.build_observation(value)
+            answers = [(item.key, own and own.agrees_with(item)) for item in message.observations]
+            self.send_message(worker_id, control.ReportSurvey(message.run_id, answers))
         elif message.run_id != RUN_ID:
             return
-        elif isinstance(message, control.StartRun) and message.epoch and self.build_observation:
+        elif (
+            isinstance(message, control.StartRun)
+            and not message.is_provisional
+            and self.build_observation
+        ):
             report = control.ReportObservations(RUN_ID, [self.build_observation(value)])
             self.send_message(worker_id, report)
         elif isinstance(message, control.UpdateObservations):
@@ -225,14 +237,70 @@ def test_first_job_waits_for_the_workers_that_move_to_it():
     assert set(cluster.accepted) == {build_weights("old")}
 
 
-@pytest.mark.xfail(strict=True, reason="a first vote that nothing contradicts borrows no worker")
-def test_only_idle_worker_does_not_decide_a_first_job():
-    cluster = VotingCluster(ONE_DIFFERS, build_weights, has_record=False)
+@pytest.mark.parametrize("build", [build_weights, build_library])
+def test_only_idle_worker_does_not_decide_a_first_job(build):
+    cluster = VotingCluster(ONE_DIFFERS, build, has_record=False)
     cluster.start_second_job(idle_id="z", is_excluded=False)
 
     cluster.run_workers(10)
 
-    assert set(cluster.accepted) == {build_weights("old")}
+    assert set(cluster.accepted) == {build("old")}
+
+
+@pytest.mark.parametrize(
+    ("survey_values", "expected_ids"),
+    [
+        ({}, "abz"),
+        ({"a": "old"}, "abcz"),
+        ({"a": None, "b": None, "c": None, "d": None}, "abcdz"),
+        (dict.fromkeys("abcdz", "old"), "abz"),
+    ],
+    ids=["all have it", "one is stale", "no other has it", "the job requires it"],
+)
+def test_survey_asks_only_as_many_workers_as_it_needs_and_moves_none(survey_values, expected_ids):
+    cluster = VotingCluster(ALL_DIFFER, build_library, has_record=False)
+    cluster.survey_values = survey_values
+    cluster.start_second_job(idle_id="z", is_excluded=False)
+
+    cluster.run_workers(5)
+
+    assert (cluster.accepted, cluster.moved_ids) == ([build_library("new")], {"z"})
+    assert "".join(sorted(cluster.surveyed_ids)) == expected_ids
+
+
+@pytest.mark.parametrize(("has_left", "duration_s"), [(True, 5), (False, VOTE_TIMEOUT_S + 5)])
+def test_survey_ends_without_the_answer_of_a_worker(has_left, duration_s):
+    cluster = VotingCluster(dict.fromkeys("abz", "new"), build_weights, has_record=False)
+    cluster.start_second_job(idle_id="z", is_excluded=False)
+    del cluster.values["a"]
+    cluster.run_workers(5)
+    assert cluster.accepted == []
+
+    if has_left:
+        cluster.disconnect_worker("a")
+    cluster.run_workers(duration_s)
+
+    assert set(cluster.accepted) == {build_weights("new")}
+
+
+@pytest.mark.parametrize("vacancy_s", [0, 3])
+def test_late_answer_to_a_survey_confirms_no_other_value(vacancy_s):
+    cluster = VotingCluster(dict.fromkeys("abz", "new"), build_weights, has_record=False)
+    cluster.start_second_job(idle_id="z", is_excluded=False)
+    slow_values = {worker_id: cluster.values.pop(worker_id) for worker_id in "ab"}
+    cluster.run_workers(2)
+    late_message = cluster.take_messages("a", control.SurveyObservations)[0]
+
+    cluster.disconnect_worker("z")
+    cluster.run_workers(vacancy_s)
+    cluster.values["stale"] = "old"
+    cluster.connect_worker("stale")
+    cluster.run_workers(2)
+    cluster.values |= slow_values
+    cluster.inboxes["a"].insert(0, late_message)
+    cluster.run_workers(60)
+
+    assert set(cluster.accepted) == {build_weights("new")}
 
 
 @pytest.mark.parametrize("build", [build_weights, build_library])

@@ -79,7 +79,7 @@ class GrowingHarness(CoordinatorHarness):
         added = BitMap(range(start, len(self.origins)))
         outcomes = {name: added & BitMap(items) for name, items in self.outcomes.items()}
         extension = events.ManifestExtension(start=start, stop=len(self.origins), **outcomes)
-        return events.ManifestExtended(self.time_s, command.job_id, extension)
+        return events.ManifestExtended(self.time_s, command.job_id, [extension])
 
     def _build_snapshot(self, job_id):
         snapshot = super()._build_snapshot(job_id)

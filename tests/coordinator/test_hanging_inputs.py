@@ -99,3 +99,23 @@ def test_timeout_has_the_key_of_an_uncounted_timeout_at_the_same_row(row_index, 
     second = replace(first, row_key=77, row_index=row_index)
 
     assert record.find_row_key(second) == expected_key
+
+
+@pytest.mark.parametrize("executor_count", [40, 8])
+def test_each_of_many_hanging_inputs_needs_two_timeouts(executor_count):
+    timeout_s, hang_count = 20, 40
+    stages = [replace(stage, timeout_s=timeout_s) for stage in STAGES]
+    cluster = start_cluster(hang_count + 1, "a", stages=stages)
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    timeout_count = 0
+
+    while not cluster.get_status().has_ended and cluster.time_s < 1000:
+        cluster.request_lease("a", hang_count)
+        positions = list(cluster.held["a"])[:executor_count]
+        cluster.advance_time(timeout_s, step_s=2)
+        for position in positions:
+            cluster.report_failure("a", position, kind="timeout", error_type="TimeoutError")
+        timeout_count += len(positions)
+        cluster.advance_time(2)
+
+    assert (len(cluster.table.errors), timeout_count) == (hang_count, 2 * hang_count)

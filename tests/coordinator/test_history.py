@@ -66,14 +66,14 @@ def test_calls_that_hang_are_one_incident():
     call_count, waiting_times_s = 0, []
     for time_s in range(60):
         call_count += 0 if 10 <= time_s < 37 else 100
-        reports[2] = StageReport(StageCounters(busy_s=time_s, batch_count=call_count))
+        reports[2] = StageReport(StageCounters(return_count=call_count), calling_count=1)
         cluster.send_heartbeat("a", stages=list(reports))
         cluster.advance_time(1, step_s=1)
         waiting_times_s += [time_s] * cluster.get_status().is_waiting
 
     [event] = list_events(cluster, "stage_unresponsive")
     assert (event.stage, event.duration_s, event.is_ongoing) == ("embed", 28, False)
-    assert waiting_times_s == list(range(19, 37))
+    assert waiting_times_s == list(range(24, 37))
 
 
 def test_failed_link_to_a_live_worker_is_a_partition():

@@ -4,7 +4,7 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
-from headrace.coordinator.commit.progress import JobProgress
+from headrace.coordinator.commit.progress import TableProgress
 from headrace.coordinator.machine import RESUBMISSION_DELAY_S
 from headrace.coordinator.scheduling.jobs import (
     MAX_ENDED_JOB_COUNT,
@@ -216,7 +216,7 @@ def test_cancelled_job_counts_the_commit_that_was_in_flight():
     cluster.advance_time(10)
     assert list_states(cluster) == ["running"]
 
-    cluster.send_event(events.RunAborted, RUN_ID, (2, 0, 4))
+    cluster.send_event(events.RunAborted, RUN_ID, {0: (2, 0, 4)})
 
     status = cluster.get_status()
     assert (status.state, status.committed_count, status.remaining_count) == ("cancelled", 2, 8)
@@ -242,7 +242,7 @@ def test_cancellation_after_a_restart_waits_for_the_fence(job_id):
     cluster.send_message("client", CancelJob(job_id))
     assert not cluster.get_status(job_id).has_ended
 
-    cluster.send_event(events.RunAborted, job_id, (2, 0, 4))
+    cluster.send_event(events.RunAborted, job_id, {0: (2, 0, 4)})
 
     status = cluster.get_status(job_id)
     assert (status.state, status.committed_count) == ("cancelled", 2)
@@ -279,10 +279,9 @@ def test_limited_job_counts_the_error_entries_that_it_leaves(field_name):
     snapshot = events.RunSnapshot(
         run_id=RUN_ID, input_count=9, epoch=1, **{field_name: BitMap(range(6))}
     )
-    progress = JobProgress(build_job_spec(limit=2, retry_errors=True), snapshot, 0.0)
+    progress = TableProgress(build_job_spec(limit=2, retry_errors=True), snapshot)
 
-    status = JobStatus(job_id=RUN_ID, state="running", table_uri="/table")
-    assert progress.fill_status(status, 1.0).skipped_error_count == 4
+    assert progress.get_status().skipped_error_count == 4
 
 
 @pytest.mark.parametrize("has_restart", [False, True])

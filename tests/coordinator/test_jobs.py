@@ -112,16 +112,18 @@ def test_retried_errors_are_exempt_from_the_error_rate_and_run_once_across_a_res
     assert (status.state, status.committed_count, status.error_count) == ("succeeded", 1, 20)
 
 
-def test_stage_that_no_worker_can_run_is_reported_at_once_and_fails_a_new_job():
+def test_stage_that_no_worker_can_run_is_reported_at_once_and_awaits_its_first_worker():
     cluster = start_cluster(10, "")
     cluster.advance_time(100, step_s=10)
     cluster.connect_worker("cpu", resources={})
     message = cluster.get_status().message
     assert "'embed'" in message and "--resource model=1" in message
-    cluster.advance_time(29, step_s=1)
-    assert list_states(cluster) == ["running"]
-    cluster.advance_time(2, step_s=1)
-    assert (cluster.get_status().state, cluster.get_status().message) == ("failed", message)
+    cluster.advance_time(3600, step_s=10)
+    status = cluster.get_status()
+    assert (status.displayed_state, status.message) == ("waiting", message)
+    cluster.connect_worker("gpu")
+    cluster.advance_time(2)
+    assert (cluster.get_status().displayed_state, cluster.get_status().message) == ("running", "")
 
 
 def test_job_waits_for_a_stage_whose_workers_were_lost():

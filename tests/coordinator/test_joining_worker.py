@@ -1,11 +1,13 @@
 """The coordinator's decisions about a worker that joins a table with rows."""
 
 import pytest
+from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.outcome import OutputFiles
+from headrace.protocol.messages.requests import CancelJob
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness
 
 SAMPLE = [0, 1]
@@ -127,3 +129,46 @@ def test_job_fails_once_its_only_worker_has_differed_for_four_minutes():
     assert cluster.get_status().state == "failed"
     assert "On worker b" in cluster.get_status().message
     assert cluster.verdicts == []
+
+
+def start_later_job_beside_differing_worker():
+    cluster = Cluster(a=RIGHT)
+    cluster.run_workers(1)
+    cluster.disconnect_worker("a")
+    cluster.results["b"] = WRONG
+    cluster.connect_worker("b")
+    cluster.run_workers(5)
+    cluster.needs_replay = False
+    cluster.submit_job("later", table_uri="/later")
+    cluster.run_workers(2)
+    assert cluster.take_messages("b", control.LeaveRun)
+    cluster.send_message("b", control.Register(cluster.specs["b"], None, BitMap()))
+    cluster.run_workers(2)
+    return cluster
+
+
+def get_job_ids(cluster):
+    return {item.spec.worker_id: item.job_id for item in cluster.machine.get_status().workers}
+
+
+def test_only_worker_serves_a_later_job_while_it_differs():
+    cluster = start_later_job_beside_differing_worker()
+
+    cluster.run_workers(300)
+    assert get_job_ids(cluster) == {"b": "later"}
+    assert not cluster.take_messages("b", control.LeaveRun)
+
+    cluster.send_message("client", CancelJob("later"))
+    cluster.run_workers(245)
+    assert cluster.get_status().state == "failed"
+
+
+def test_job_that_has_yielded_its_differing_worker_gets_a_new_one():
+    cluster = start_later_job_beside_differing_worker()
+    cluster.results["c"] = RIGHT
+
+    cluster.connect_worker("c")
+    cluster.run_workers(5)
+
+    assert get_job_ids(cluster) == {"b": "later", "c": RUN_ID}
+    assert cluster.is_admitted("c")

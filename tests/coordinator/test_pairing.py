@@ -3,9 +3,10 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.coordinator.commands import FinishRun
-from headrace.coordinator.scheduling.pairing import MAX_PEER_COUNT
+from headrace.coordinator.scheduling.pairing import MAX_PART_PEER_COUNT, MAX_PEER_COUNT
 from headrace.protocol.messages.control import AnnounceDrain, AssignPeers
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
@@ -69,6 +70,44 @@ def test_surplus_is_paired_with_deficit_for_a_while_within_the_peer_limit():
     cluster.send_heartbeat(source_id)
     cluster.advance_time(10)
     assert len(get_assignment(cluster, source_id).peers) == 3
+
+
+@pytest.mark.parametrize(("part_count", "expected_count"), [(40, 20), (1000, MAX_PART_PEER_COUNT)])
+def test_parts_of_a_long_input_reach_as_many_idle_workers_as_they_occupy(
+    part_count, expected_count
+):
+    stages = [replace(stage, is_splittable=stage.name == "decode") for stage in STAGES]
+    cluster = start_cluster(100, "", stages=stages)
+    source_id, *other_ids = connect_workers(cluster, "worker", 80)
+    for worker_id in (source_id, *other_ids):
+        rates = {"surplus_rate": part_count} if worker_id == source_id else {"deficit_rate": 2}
+        reports = [StageReport(StageCounters()) for _ in stages]
+        reports[1] = StageReport(StageCounters(), **rates)
+        cluster.send_heartbeat(worker_id, stages=reports)
+
+    cluster.advance_time(0.5)
+
+    assert len(get_assignment(cluster, source_id).peers) == expected_count
+
+
+@pytest.mark.parametrize(("loss_count", "expected_count"), [(0, 39), (2, 11), (20, 4)])
+def test_parts_reach_fewer_workers_if_a_loss_would_discard_most_of_them(loss_count, expected_count):
+    stages = [replace(stage, is_splittable=stage.name == "decode") for stage in STAGES]
+    cluster = start_cluster(100, "", stages=stages)
+    source_id, *other_ids = connect_workers(cluster, "worker", 40)
+    cluster.advance_time(32, step_s=1)  # With two losses, the mean lifetime is 11 minutes.
+    for worker_id in connect_workers(cluster, "lost", loss_count):
+        cluster.request_lease(worker_id, 1)
+        cluster.disconnect_worker(worker_id)
+    for worker_id in (source_id, *other_ids):
+        rates = {"surplus_rate": 1000} if worker_id == source_id else {"deficit_rate": 2}
+        reports = [StageReport(StageCounters()) for _ in stages]
+        reports[1] = StageReport(StageCounters(), **rates)
+        cluster.send_heartbeat(worker_id, stages=reports)
+
+    cluster.advance_time(0.5)
+
+    assert len(get_assignment(cluster, source_id).peers) == expected_count
 
 
 def test_unreachable_pair_is_avoided_for_a_while_unless_there_is_no_alternative():
@@ -135,7 +174,7 @@ def test_producers_that_take_turns_do_not_exceed_the_limit_of_a_consumer():
 
 
 @pytest.mark.parametrize(
-    ("worker_count", "expected_intervals_s"), [(64, (0.5, 1)), (300, (1, 8)), (1000, (2, 16))]
+    ("worker_count", "expected_intervals_s"), [(64, (0.5, 1)), (300, (1, 5)), (1000, (2, 16))]
 )
 def test_large_cluster_lengthens_heartbeat_and_bundle_intervals(worker_count, expected_intervals_s):
     cluster = start_cluster(100, "")

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.coordinator.scheduling.concurrency import SHARE_EXPIRY_S
-from headrace.coordinator.scheduling.partitions import AVOIDANCE_S, MIN_BLOCKED_S
+from headrace.coordinator.scheduling.network_partitions import AVOIDANCE_S, MIN_BLOCKED_S
 from headrace.protocol.messages.control import AssignPeers
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster

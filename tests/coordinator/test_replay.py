@@ -1,11 +1,14 @@
 """A job's own outcomes during its replay, and a replay across coordinators."""
 
+import itertools
+
 import pytest
 from pyroaring import BitMap
 
 from headrace.coordinator import events
 from headrace.protocol.messages import control
 from headrace.protocol.messages.outcome import OutputFiles
+from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.requests import CancelJob
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness
 
@@ -108,18 +111,17 @@ def test_sample_that_was_lost_twice_is_still_compared_whole(cluster):
     assert (cluster.get_status().state, cluster.table.committed_count) == ("succeeded", 4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replay stores no parts")
 def test_job_whose_sample_outlasts_every_worker_commits(cluster):
     cluster.report_bundle("a", [2, 3, 4, 5])
 
-    while worker_ids := [key for key, requests in cluster.canaries.items() if requests]:
-        for request in cluster.canaries.pop(worker_ids[0]):
-            result = OutputFiles(None, ()) if request.options.max_row_count else "lost"
-            results = dict.fromkeys(request.positions, result)
-            cluster.send_message(
-                worker_ids[0], control.ReportCanaries(RUN_ID, request.group_id, results)
-            )
+    for digest, index in itertools.product(sorted(control.REPLAY_ROLES), range(30)):
+        part = PartId(SAMPLE[0], "key", digest, index, index + 1)
+        cluster.send_message("a", control.ReportParts(RUN_ID, part.position, [part]))
+        lose_sample(cluster)
+    [(worker_id, [request])] = [item for item in cluster.canaries.items() if item[1]]
+    finish_sample(cluster, worker_id)
 
+    assert request.options.max_row_count is None
     assert cluster.get_status().state == "succeeded"
 
 

@@ -26,7 +26,7 @@ class Replacements:
         self.leases = LeaseTable(BitMap(range(10)), [group.positions for group in groups])
         self.outbox = Outbox()
         self.outbox.connection_ids["worker"] = 1
-        buffer = replacements.ReplacementBuffer(groups, self.leases)
+        buffer = replacements.ReplacementBuffer(groups, self.leases.outstanding)
         self.queue = CommitQueue("job", "run", self.outbox, buffer)
 
     def accept_bundle(self, positions, size_bytes=MIB):

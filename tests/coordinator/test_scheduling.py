@@ -283,13 +283,17 @@ def test_one_billion_positions_need_no_object_each():
 def test_restart_leases_nothing_while_many_workers_are_still_reconnecting():
     worker_ids = [f"worker-{index}" for index in range(200)]
     cluster = start_cluster(1000, worker_ids)
-    leases = [cluster.request_lease(worker_id, 1) for worker_id in worker_ids]
+    for worker_id in worker_ids:
+        cluster.request_lease(worker_id, 1)
+    cluster.advance_time(0.1)
+    leases = [list(cluster.held[worker_id]) for worker_id in worker_ids]
     cluster.restart_coordinator()
     for index, worker_id in enumerate(worker_ids):
         cluster.connect_worker(worker_id, RUN_ID)
         if index >= 170:
+            cluster.request_lease(worker_id, 1)
             cluster.advance_time(0.1)
-            assert cluster.request_lease(worker_id, 1) == []
+            assert list(cluster.held[worker_id]) == leases[index]
     cluster.advance_time(1)
     assert all(lease[0] in cluster.held[key] for key, lease in zip(worker_ids, leases, strict=True))
     held = [position for key in worker_ids for position in cluster.held[key]]

@@ -104,8 +104,12 @@ async def lease_inputs(worker, start, count):
     return message.inputs
 
 
+def replace_table(spec, **fields):
+    return replace(spec, tables=[replace(spec.tables[0], **fields)])
+
+
 def report_bundle(worker, start, positions):
-    bundle = write_bundle(start.table_uri, start.epoch, positions)
+    bundle = write_bundle(start.tables[0].uri, start.tables[0].epoch, positions)
     worker.connection.send(control.ReportBundle(start.run_id, bundle))
 
 
@@ -148,7 +152,10 @@ def test_killed_coordinator_resumes_and_a_new_manifest_skips_by_id(tmp_path, sta
 
         process, address = start_coordinator()
         worker, restart = await join_run(address, start.run_id, [2, 3])
-        assert (restart.run_id, restart.epoch) == (start.run_id, start.epoch + 1)
+        assert (restart.run_id, restart.tables[0].epoch) == (
+            start.run_id,
+            start.tables[0].epoch + 1,
+        )
         report_bundle(worker, start, [2, 3])
         status = await request_status(address, requests.GetJob("job", 60))
         assert (status.state, status.committed_count, status.row_count) == ("succeeded", 4, 8)
@@ -199,7 +206,7 @@ def test_missing_manifest_and_fencing_fail_only_their_job(tmp_path, start_coordi
 
         worker, start = await join_run(address)
         stage_names = [stage.name for stage in start.stages]
-        start_job(start.table_uri, job_id="other", stage_names=stage_names, version="").close()
+        start_job(start.tables[0].uri, job_id="other", stage_names=stage_names, version="").close()
         report_bundle(worker, start, [0])
         status = await request_status(address, requests.GetJob("job", 60))
         assert status.state == "failed" and "newer job" in status.message
@@ -210,7 +217,7 @@ def test_missing_manifest_and_fencing_fail_only_their_job(tmp_path, start_coordi
 def test_job_with_conflicting_ids_fences_no_other(tmp_path, start_coordinator):
     submission = build_submission(tmp_path, [])
     (tmp_path / "job.csv").write_text("id,uri\na,/1\na,/2\n")
-    submission = replace(submission, spec=replace(submission.spec, on_change="keep"))
+    submission = replace(submission, spec=replace_table(submission.spec, on_change="keep"))
     other_run = TableRun(tmp_path / "table", {"a": TWO_ROWS})
 
     async def run_scenario():
@@ -240,7 +247,7 @@ def test_large_lease_is_split_and_later_messages_stay_behind_it(tmp_path, start_
         spec = build_job_spec(source=source, table_uri=str(tmp_path / "table"))
         await request_status(address, requests.SubmitJob("job", spec))
         worker, start = await join_run(address)
-        bundle = write_bundle(start.table_uri, start.epoch, [3], rows=[])
+        bundle = write_bundle(start.tables[0].uri, start.tables[0].epoch, [3], rows=[])
         worker.connection.send(control.RequestLease(start.run_id, 3, 0))
         worker.connection.send(control.ReportBundle(start.run_id, bundle))
         message_type = control.GrantLease | control.ResolveBundle
@@ -252,7 +259,7 @@ def test_large_lease_is_split_and_later_messages_stay_behind_it(tmp_path, start_
 
 async def block_other_jobs(directory, address):
     """Without a worker, no other job opens its table while this one runs."""
-    spec = replace(build_submission(directory, [0]).spec, table_uri=str(directory / "other"))
+    spec = replace_table(build_submission(directory, [0]).spec, uri=str(directory / "other"))
     await request_status(address, requests.SubmitJob("blocker", spec))
 
 
@@ -286,7 +293,7 @@ def test_later_writer_also_fails_the_jobs_that_were_queued_before_the_restart(
         await join_run(address)
         queued = build_submission(tmp_path, [], "queued")
         await request_status(address, queued)
-        other_spec = replace(queued.spec, table_uri=str(tmp_path / "other"))
+        other_spec = replace_table(queued.spec, uri=str(tmp_path / "other"))
         status = await request_status(address, requests.SubmitJob("other", other_spec))
         assert status.state == "queued"
         process.kill()

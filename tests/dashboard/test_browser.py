@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 from playwright.sync_api import expect
 
 from headrace.dashboard.server import derive_dashboard_key, start_dashboard
-from headrace.protocol.messages.status import HistoryEvent, OpenCircuit, WorkerRecord
+from headrace.protocol.messages.status import HistoryEvent, OpenCircuit, TableStatus, WorkerRecord
 from headrace.table.reading import inspection
 from headrace.units import GIB
 from tests.support.cluster_status import build_error, build_job, build_stage, build_worker
@@ -255,3 +255,93 @@ def test_repeated_work_that_was_not_counted_is_shown_as_unknown(page, dashboard,
 
     expect(page.locator("#events")).to_contain_text("an unknown number of started inputs")
     expect(page.locator("[data-key='Inputs run again'] dd")).to_have_text("unknown, ≥ 3")
+
+
+def test_search_for_a_whole_id_with_a_hidden_part_finds_only_its_entry(page, dashboard, add_error):
+    ids = [f"https://host/get?asset={index}50e8400-e29b-41d4-a716-446655440000" for index in "123"]
+    for index, input_id in enumerate(ids):
+        add_error("corrupt", input_id=input_id, traceback=f"traceback {index}")
+    page.goto(dashboard.url)
+    expect(page.locator(".entries summary")).to_have_count(3)
+
+    page.get_by_label("Search errors").fill(ids[1])
+
+    expect(page.locator(".entries summary")).to_have_text([ids[1]])
+    expect(page.locator(".entries pre")).to_contain_text("traceback 1")
+    page.get_by_label("Search errors").fill(ids[1][:-1])
+    expect(page.locator(".entries summary")).to_have_count(0)
+
+
+def test_title_of_a_group_is_short_and_its_entry_has_the_whole_message(page, dashboard, add_error):
+    message = "word " * 399 + "end"
+    add_error("corrupt", message=message, traceback="")
+
+    page.goto(dashboard.url)
+
+    expect(page.locator("[data-field=cause]")).to_have_text(f"corrupt: {message[:240]}…")
+    expect(page.locator(".entries pre")).to_contain_text(message)
+
+
+def test_showing_more_entries_moves_the_focus_to_the_first_new_one(page, dashboard, add_error):
+    for index in range(30):
+        add_error("corrupt", input_id=f"clip-{index}")
+    page.goto(dashboard.url)
+    page.locator(".group > summary").click()
+
+    page.get_by_role("button", name="Show more").press("Enter")
+
+    expect(page.get_by_text("clip-20", exact=True)).to_be_focused()
+
+
+def test_copied_id_keeps_a_no_break_space(page, dashboard, add_error):
+    add_error("corrupt", input_id="first\u00a0second")
+    page.goto(dashboard.url)
+    page.locator(".group > summary").click()
+    page.locator(".entries summary").select_text()
+
+    page.keyboard.press("Control+C")
+    page.get_by_label("Filter workers").press("Control+V")
+
+    assert page.get_by_label("Filter workers").input_value() == "first\u00a0second"
+
+
+def test_blank_memory_chart_says_why(page, dashboard, status, history):
+    notice = page.get_by_text("the workers of this job have left or serve another")
+    page.goto(dashboard.url)
+    expect(page.locator(".worker")).to_have_count(300)
+    expect(notice).to_have_count(0)
+
+    status.workers[:] = [build_worker("worker-0", job_id="next")]
+    history.workers.append(WorkerRecord(worker_id="worker-0", state="finished", memory_bytes=GIB))
+
+    expect(notice).to_be_visible()
+
+
+def test_tree_and_tables_fit_on_a_phone(page, dashboard, status, add_error):
+    tables = {f"s3://bucket/{letter * 90}": TableStatus(error_count=1) for letter in "ab"}
+    stage = replace(build_stage("embed"), fork_count=3, starts_branch=True, table_indexes=(0, 1))
+    status.jobs[0] = build_job(table_uri=min(tables), table_statuses=tables, stages=[stage])
+    add_error("corrupt")
+    page.set_viewport_size({"width": 360, "height": 740})
+
+    page.goto(dashboard.url)
+
+    expect(page.locator(".group")).to_have_count(1)
+    expect(page.locator("#tables tr")).to_have_count(2)
+    assert page.evaluate("document.documentElement.scrollWidth") == 360
+
+
+def test_redacted_ids_have_different_tags(page, dashboard, add_error):
+    for query in ("sig=first", "sig=second", "id=3"):
+        add_error("corrupt", input_id=f"https://host/image?{query}")
+    page.goto(dashboard.url)
+    summaries = page.locator(".entries summary")
+    expect(summaries).to_have_count(3)
+
+    first, second, plain = summaries.evaluate_all(
+        "items => items.map((item) => getComputedStyle(item, '::after').content)"
+    )
+
+    assert re.search("#[0-9a-f]{8}", first) and re.search("#[0-9a-f]{8}", second)
+    assert (first != second, plain) == (True, "none")
+    assert "sig=first" not in page.content()

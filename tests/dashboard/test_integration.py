@@ -1,6 +1,10 @@
 """The page in headless Chromium, served by real coordinators."""
 
+import asyncio
+import re
+import signal
 import socket
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -23,6 +27,7 @@ from tests.support.commands import HEADRACE_COMMAND, build_environment
 from tests.support.coordinator_harness import build_worker_spec
 from tests.support.fault_cluster import TIMEOUT_S
 from tests.support.fault_node import Node
+from tests.support.node_processes import wait_until
 
 
 @pytest.fixture
@@ -145,3 +150,121 @@ def test_page_shows_300_workers_and_their_loss(page, start_coordinator, token, t
 
     expect(page.locator(".worker [data-state=lost]")).to_have_count(300)
     expect(page.locator("#history")).to_contain_text("worker lost: 300")
+
+
+def test_job_of_several_tables_shows_its_tree_and_each_table(
+    page, start_coordinator, start_node, token, tmp_path
+):
+    def check(row, invalid_items):
+        if row["item"] in invalid_items:
+            raise MediaError(f"one of {len(invalid_items)} invalid items")
+        return row
+
+    coordinator, address = start_coordinator()
+    start_node("worker", f"--coordinator={coordinator.address}", "--memory=1GiB", "--cpus=1")
+    items = hr.from_items(range(10)).map(lambda row: row, name="load")
+    pairs = items.flat_map(lambda row: [row, row], name="repeat")
+    pipeline = hr.combine(
+        pairs.write_delta(tmp_path / "pairs"),
+        pairs.map(check, fn_args=[{1}], name="first").write_delta(tmp_path / "<b>"),
+        items.map(check, fn_args=[{2, 3}], name="second").write_delta(tmp_path / "singles"),
+    )
+    job = connect_client(coordinator, token).submit(pipeline)
+    job.wait(TIMEOUT_S)
+
+    open_dashboard(page, address, token)
+
+    expected_counts = {"pairs": (10, 0, 20), "<b>": (9, 1, 18), "singles": (8, 2, 8)}
+    expected_cells = [
+        str(cell)
+        for name, (committed_count, error_count, row_count) in expected_counts.items()
+        for cell in (tmp_path / name, "", committed_count, error_count, 0, 0, row_count)
+    ]
+    expect(page.locator("#tables td")).to_have_text(expected_cells)
+    expect(page.locator(".node")).to_have_text(
+        ["load", "repeat → pairs", "first → <b>", "second → singles", "write"]
+    )
+    load, repeat, first, second, write = (
+        name.bounding_box()["x"] for name in page.locator(".node b").all()
+    )
+    assert load == write < repeat == second < first
+    selector = page.get_by_label("Table of the error entries")
+    expect(selector.locator("option")).to_have_text(["<b>", "singles"])
+    expect(page.locator(".group > summary")).to_contain_text(["first MediaError: one of 1"])
+    selector.select_option(label="singles")
+    expect(page.locator(".group > summary")).to_contain_text(["second MediaError: one of 2"])
+    headers = {"Authorization": f"Bearer {derive_dashboard_key(token)}"}
+    metrics = page.request.get(f"http://{address}/metrics", headers=headers).text()
+    labels = f'{{job_id="{job.job_id}",table="{tmp_path / "singles"}"}}'
+    assert f"headrace_table_committed_inputs_total{labels} 8.0" in metrics
+    assert f"headrace_table_error_inputs{labels} 2.0" in metrics
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", ["blocking", "async"])
+def test_page_names_the_fused_or_async_stage_whose_calls_time_out(
+    page, start_coordinator, start_node, token, tmp_path, kind
+):
+    hang_path = tmp_path / "hang"
+
+    def call_blocking(row):
+        time.sleep(0.1)
+        while hang_path.exists():
+            time.sleep(0.1)
+        return row
+
+    async def call_async(row):
+        return await asyncio.to_thread(call_blocking, row)
+
+    coordinator, address = start_coordinator()
+    start_node("worker", f"--coordinator={coordinator.address}", "--memory=1GiB", "--cpus=1")
+    function = call_async if kind == "async" else call_blocking
+    rows = hr.from_items(range(100_000)).map(lambda row: row, name="load")
+    pipeline = rows.map(function, name="caption", timeout_s=5).write_delta(tmp_path / "table")
+    job = connect_client(coordinator, token).submit(pipeline)
+    open_dashboard(page, address, token)
+
+    wait_until(lambda: job.get_status().committed_count)
+    hang_path.touch()
+
+    message = page.locator("#job .warning")
+    expect(message).to_contain_text(
+        re.compile(r"no call of stage 'caption' has returned for \d+ s"), timeout=1000 * TIMEOUT_S
+    )
+    expect(page.locator("#job-state")).to_have_text("waiting")
+    expect(message).not_to_contain_text("'load'")
+
+    hang_path.unlink()
+    expect(message).not_to_contain_text("no call", timeout=1000 * TIMEOUT_S)
+
+
+@pytest.mark.slow
+def test_page_shows_a_pause_of_the_coordinator_and_no_lost_worker(
+    page, start_coordinator, start_node, token, tmp_path
+):
+    start_path, end_path = tmp_path / "started", tmp_path / "ended"
+
+    def wait_for_end(row):
+        start_path.touch()
+        while not end_path.exists():
+            time.sleep(0.1)
+        return row
+
+    coordinator, address = start_coordinator()
+    worker = start_node(
+        "worker", f"--coordinator={coordinator.address}", "--memory=512MiB", "--cpus=1"
+    )
+    pipeline = hr.from_items(range(20)).map(wait_for_end).write_delta(tmp_path / "table")
+    job = connect_client(coordinator, token).submit(pipeline)
+    wait_until(start_path.exists)
+
+    coordinator.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "lost the connection to the coordinator" in worker.read_log())
+    coordinator.process.send_signal(signal.SIGCONT)
+    end_path.touch()
+    job.wait(TIMEOUT_S)
+
+    open_dashboard(page, address, token)
+    expect(page.locator("#events")).to_contain_text("the coordinator did not run for")
+    expect(page.locator("#history")).not_to_contain_text("worker lost")
+    expect(page.locator("[data-key='Inputs run again'] dd")).to_have_text("0")

@@ -89,6 +89,27 @@ def test_metrics_show_a_waiting_job_and_its_held_inputs(dashboard, status, token
     assert 'headrace_stage_held_inputs{job_id="weekly",stage="embed"} 54.0' in body
 
 
+@pytest.mark.parametrize("state", ["failed", "cancelled"])
+def test_ended_job_leaves_no_backlog_in_the_metrics(dashboard, status, token, state):
+    status.jobs[0] = build_job(state=state, remaining_count=5, unscanned_count=2)
+    status.desired_workers.update(cpu=0, gpu=3)
+
+    _, body = send_request(dashboard, "/metrics", derive_dashboard_key(token))
+
+    assert 'headrace_job_remaining_inputs{job_id="weekly"} 0.0' in body
+    assert 'headrace_job_unscanned_shards{job_id="weekly"} 0.0' in body
+    assert 'headrace_stage_queued_bytes{job_id="weekly",stage="embed"} 0.0' in body
+    assert 'headrace_desired_workers{resource="gpu"} 3.0' in body
+
+
+def test_health_check_needs_no_key_and_waits_for_the_coordinator(dashboard, source):
+    calls = []
+    source.get_history = calls.append
+
+    assert send_request(dashboard, "/healthz", None) == (200, "ok\n")
+    assert len(calls) == 1
+
+
 def test_connection_above_the_limit_is_closed(dashboard):
     address = ("127.0.0.1", urlsplit(dashboard.url).port)
     with ExitStack() as stack:

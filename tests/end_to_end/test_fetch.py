@@ -51,3 +51,12 @@ def test_url_that_never_completes_gets_the_only_error_entry(tmp_path, status, mo
 
     assert read_column(tmp_path / "table", "size_bytes") == [4] * 19
     assert read_column(tmp_path / "table" / "_errors", "input_id") == ["7"]
+
+
+def test_take_gives_a_file_in_file_mode(tmp_path):
+    (tmp_path / "clip").write_bytes(b"0123456789")
+    files = hr.read_files(str(tmp_path / "clip")).fetch(mode="file")
+
+    (row,) = files.map(lambda row: {"size_bytes": row["data"].seek(0, 2)}).take(1)
+
+    assert row["size_bytes"] == 10

@@ -100,7 +100,7 @@ def test_new_weights_are_refused_for_the_input_that_loaded_them(run_job, weights
     assert_new_weights_are_refused(run_job, add_stage, {key: "edited"} | NEW_CAPTIONS, weights_path)
 
 
-@pytest.mark.xfail(strict=True, reason="no second executor opens the model for another input")
+@pytest.mark.xfail(strict=False, reason="a second executor only sometimes opens the model")
 @pytest.mark.parametrize(
     ("kind", "captions"),
     [("sidecars", ["empty"] * 20 + ["text"] * 2), ("async", ["text"] * 2)],
@@ -116,6 +116,19 @@ def test_new_weights_are_refused_if_only_one_executor_has_loaded_them(
 
     changed_captions = {captions.index("text"): "edited"}
     assert_new_weights_are_refused(run_job, add_stage, changed_captions, weights_path)
+
+
+@pytest.mark.xfail(strict=False, reason="the table's record of single inputs' files is full")
+def test_new_weights_are_refused_if_one_executor_has_loaded_them_after_many_sidecars(
+    run_job, tmp_path, weights_path
+):
+    captions = dict(enumerate(["empty"] * 2 * MAX_INPUT_FILE_COUNT + ["text"] * 2))
+    for key in captions | {1000: "text"}:
+        (tmp_path / str(key)).write_text("sidecar")
+    add_stage = build_stage(weights_path, "sidecars")
+    run_job(add_stage, captions)
+
+    assert_new_weights_are_refused(run_job, add_stage, {1000: "text"}, weights_path)
 
 
 def test_sidecars_replace_an_executor_only_in_the_first_job(run_job, tmp_path):

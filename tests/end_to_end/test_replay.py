@@ -99,6 +99,32 @@ def test_keep_without_work_does_not_disable_the_next_replay(run_job, embed_clip,
         run_job(embed_clip, 3)
 
 
+def test_bytes_that_depend_on_the_core_count_are_refused_with_the_remedy(
+    cluster, table_path, tmp_path
+):
+    """An encoder such as x264 derives its thread count, and so its output, from the machine."""
+    core_count = ServiceValue(tmp_path / "cores")
+
+    def encode_clip(row):
+        return {"clip": f"clip {row['item']} by {core_count.read_text()} threads".encode()}
+
+    def transcode_clips(input_count, **options):
+        clips = hr.from_items(list(range(input_count))).map(encode_clip)
+        files = clips.store_files("clip", tmp_path / "clips", suffix=".h264")
+        return cluster.client.submit(files.write_delta(table_path, **options)).wait(60)
+
+    (tmp_path / "clips").mkdir()
+    core_count.write_text("2")
+    transcode_clips(4)
+    core_count.write_text("4")
+
+    with pytest.raises(hr.JobFailedError, match=r"volatile_columns=\['clip'\]"):
+        transcode_clips(6)
+
+    status = transcode_clips(6, volatile_columns=["clip"])
+    assert (status.skipped_count, status.committed_count) == (4, 2)
+
+
 def test_random_and_volatile_columns_are_ignored_but_hide_no_other(run_job, weights, tmp_path):
     date_value = ServiceValue(tmp_path / "date")
 
@@ -550,7 +576,7 @@ def test_job_of_an_earlier_release_replays_no_unlisted_input(cluster, table_path
             max_concurrency=1,
         )
         spec = rows.write_delta(table_path).build_job_spec()
-        spec = replace(spec, name_checksums=None)
+        spec = replace(spec, tables=[replace(spec.tables[0], name_checksums=None)])
         assert cluster.client.submit_spec(spec).wait(60).committed_count == len(items)
 
 

@@ -5,7 +5,7 @@ import pytest
 
 import headrace as hr
 from headrace.errors import MediaError
-from tests.support.split_stages import RangeDecoder, count_up, split_range
+from tests.support.split_stages import RangeDecoder, SlowStartDecoder, count_up, split_range
 
 pytestmark = pytest.mark.slow
 
@@ -156,3 +156,17 @@ def test_input_whose_part_fails_its_check_starts_again_unsplit(cluster, run_pipe
     rows, errors = run_pipeline(hr.from_items(items).flat_map(RangeDecoder()))
     assert len(rows) == 4 and not errors
     assert not list(tmp_path.glob("table/_headrace/parts/*"))
+
+
+@pytest.mark.parametrize("stop", [100, 1000])
+def test_running_part_leaves_its_rest_to_idle_executors(run_pipeline, stop):
+    items = [{"input_id": "slow", "start": 0, "stop": stop}]
+    items += [{"input_id": str(index), "start": 1, "stop": 3} for index in range(50)]
+    indexes = hr.from_items(items).map(lambda row: row).flat_map(SlowStartDecoder())
+
+    rows, errors = run_pipeline(indexes.map(lambda row: {**row, "double": 2 * row["index"]}))
+
+    assert not errors and len(rows) == len(items)
+    assert [row["double"] for row in rows["slow"]] == list(range(0, 2 * stop, 2))
+    first_rows = [row for row in rows["slow"] if row["part_start"] == 0]
+    assert len(first_rows) < first_rows[0]["part_stop"]

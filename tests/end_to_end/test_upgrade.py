@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 import headrace as hr
-from headrace.protocol.fingerprint_parts import STATE_PREFIX
+from headrace.protocol.fingerprint_components import STATE_PREFIX
 from tests.support.service_value import ServiceValue
 
 

@@ -7,7 +7,7 @@ import pytest
 
 import headrace as hr
 from headrace.cli.tables import audit_table
-from headrace.coordinator.runtime.dry_run import perform_dry_run
+from headrace.coordinator.runtime.dry_run import perform_dry_runs
 from headrace.errors import MediaError
 from headrace.storage.store import open_store
 from headrace.units import KIB, MIB
@@ -97,7 +97,7 @@ def test_later_jobs_process_only_new_changed_and_retried_samples(run_job, tmp_pa
 
     checksums |= write_shard(tmp_path, "b.tar", draw_members(310, 60 * KIB, seed=1))
     checksums |= write_shard(tmp_path, "c.tar", draw_members(20, KIB))
-    plan = perform_dry_run(build_pipeline(tmp_path / "*.tar", table_path).build_job_spec())
+    [plan] = perform_dry_runs(build_pipeline(tmp_path / "*.tar", table_path).build_job_spec())
     assert (plan.new_count, plan.changed_count, plan.skipped_count) == (30, 300, 51)
     status = run_job()
     assert (status.committed_count, status.changed_count, status.skipped_count) == (330, 300, 51)

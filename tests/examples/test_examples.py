@@ -17,7 +17,9 @@ from PIL import Image
 
 import headrace as hr
 from tests.support.commands import run_headrace
+from tests.support.exports import read_table
 from tests.support.media_files import build_tone, encode_audio, encode_video
+from tests.support.programs import require_program
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -251,3 +253,31 @@ def test_transcript_example_equals_a_serial_loop(tmp_path):
         batch = {"samples": np.frombuffer(pcm, np.float32)[None], "timestamp_s": [0]}
         assert [text] == model(batch)["text"]
         assert text.rstrip(".") == sentence
+
+
+@pytest.mark.slow
+def test_several_models_example_equals_a_serial_loop_for_each_table(tmp_path):
+    pytest.importorskip("transformers")
+    videos, sentence = write_videos(tmp_path), "Please close the door behind you"
+    path, speech_path = tmp_path / "videos" / "1.mp4", tmp_path / "speech.wav"
+    espeak = require_program("espeak-ng", "the system package espeak-ng")
+    subprocess.run([espeak, "-s", "140", "-v", "en-us", "-w", speech_path, sentence], check=True)
+    inputs = ["-i", path.rename(tmp_path / "silent.mp4"), "-i", speech_path]
+    subprocess.run(["ffmpeg", *inputs, "-c:v", "copy", "-c:a", "aac", path], check=True)
+
+    run_headrace(tmp_path, "run", str(EXAMPLES_DIRECTORY / "several_models.py"), "--cpus", "3")
+
+    names = ("dino", "resnet", "speech", "metadata")
+    tables = {name: read_table(str(tmp_path / "tables" / name)) for name in names}
+    for name, model_name in [("dino", "facebook/dinov2-small"), ("resnet", "microsoft/resnet-50")]:
+        model = load_example("several_models")["Embedder"](model_name)
+        expected = model({"frame": np.concatenate(videos), "timestamp_s": None})["embedding"]
+        embeddings = [row["embedding"] for row in tables[name]]
+        np.testing.assert_allclose(embeddings, expected, rtol=0, atol=1e-3)
+    [row] = tables["speech"]
+    assert (row["input_id"], row["text"].rstrip(".")) == (str(path), sentence)
+    assert [(row["duration_s"], row["audio_codec"]) for row in tables["metadata"]] == [
+        (0.8, None),
+        (5.2, "aac"),
+        (10.4, None),
+    ]

@@ -9,7 +9,7 @@ import pytest
 import headrace as hr
 from headrace.batch.columns import Columns, iterate_rows
 from headrace.executor.runners.batch_call import BatchCaller, Call
-from headrace.executor.runners.parts import Part
+from headrace.executor.runners.row_slices import RowSlice
 from headrace.executor.state_checks.row_order import RowOrderError
 from headrace.units import MIB
 
@@ -29,7 +29,7 @@ def test_large_batch_is_refused_only_if_it_is_sorted(is_sorted, returns_frames, 
     context.config.stages, context.config.budget_bytes = spec.stages[:1], 256 * MIB
     chunks = [columns.slice_rows(0, 3), columns.slice_rows(3, 64)]
     chunks = chunks if is_columnar else list(iterate_rows(columns))
-    call, caller = Call([Part(MagicMock(row_count=64), chunks, None)]), BatchCaller(context)
+    call, caller = Call([RowSlice(MagicMock(row_count=64), chunks, None)]), BatchCaller(context)
     call.is_consumed.set()
 
     caller.calls.put(call)

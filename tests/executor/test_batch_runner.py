@@ -10,13 +10,16 @@ import headrace as hr
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.runners.batch_runner import BatchRunner
 from headrace.protocol.messages.executor import Configure, ExecutorMessage, RunTask, TrimHeap
+from headrace.protocol.messages.job import TableTarget
 from headrace.protocol.transport.blocking import BlockingChannel
 from headrace.units import GIB, MIB
 
 
 def test_trim_releases_the_buffers_and_ends_their_reuse_by_partial_batches(tmp_path):
     spec = hr.from_items([0]).map_batches(lambda batch: batch).write_delta("table").build_job_spec()
-    config = Configure(spec.stages[:1], 0, "", str(tmp_path), 0, GIB, "job", "", 1, None, False)
+    config = Configure(
+        spec.stages[:1], 0, "", str(tmp_path), 0, GIB, "job", [TableTarget("", 1)], False
+    )
     supervisor_socket, executor_socket = socket.socketpair()
     with supervisor_socket, executor_socket:
         channel = BlockingChannel(supervisor_socket, ExecutorMessage)

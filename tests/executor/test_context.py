@@ -9,12 +9,14 @@ from headrace.protocol.messages.executor import (
     RunTask,
     TrimHeap,
 )
-from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.job import StageSpec, TableTarget
 from headrace.protocol.transport.blocking import BlockingChannel
 
 
 def test_task_that_arrives_together_with_a_trim_is_received(tmp_path):
-    config = Configure([], 0, "", str(tmp_path), 0, 0, "job", "", 1, None, is_background=False)
+    config = Configure(
+        [], 0, "", str(tmp_path), 0, 0, "job", [TableTarget("", 1)], is_background=False
+    )
     task = RunTask(1, [], 1)
     supervisor_socket, executor_socket = socket.socketpair()
     with supervisor_socket, executor_socket:
@@ -27,7 +29,9 @@ def test_task_that_arrives_together_with_a_trim_is_received(tmp_path):
 
 def test_first_failures_are_sent_before_the_next_call_can_crash(tmp_path):
     stages = [StageSpec(name="decode", kind="map")]
-    config = Configure(stages, 0, "", str(tmp_path), 0, 0, "job", "", 1, None, is_background=False)
+    config = Configure(
+        stages, 0, "", str(tmp_path), 0, 0, "job", [TableTarget("", 1)], is_background=False
+    )
     supervisor_socket, executor_socket = socket.socketpair()
     with supervisor_socket, executor_socket:
         channel = BlockingChannel(supervisor_socket, ExecutorMessage)

@@ -211,3 +211,21 @@ def test_sigkill_of_the_supervisor_kills_every_descendant():
         process.communicate(timeout=60)  # The pipe closes when the fork server exits.
 
     assert [has_exited(descendant.pid) for descendant in descendants] == [True, True]
+
+
+@pytest.mark.parametrize(("error_name", "has_traceback"), [("ENOSYS", False), ("EIO", True)])
+def test_call_that_fails_for_a_closed_gate_prints_no_traceback(error_name, has_traceback):
+    script = f"""
+import errno
+from headrace.executor.process.fork_server import _run_and_exit
+
+def open_file():
+    raise OSError(errno.{error_name}, "cannot open")
+
+_run_and_exit(open_file)
+"""
+
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+
+    assert (result.returncode, "Traceback" in result.stderr) == (1, has_traceback)
+    assert "cannot open" in result.stderr

@@ -1,12 +1,18 @@
 import functools
 import itertools
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from headrace.errors import MediaError
 from headrace.executor.failures import retries
-from headrace.executor.failures.retries import RetryBudget, RetryingFunction, start_generator
+from headrace.executor.failures.retries import (
+    CallRetries,
+    RetryBudget,
+    RetryingFunction,
+    start_generator,
+)
 from headrace.protocol.messages.executor import RunTask
 from headrace.storage.failures import StoreAccessError
 
@@ -185,3 +191,17 @@ def test_row_of_a_repeated_call_is_reported_once_such_an_error_has_passed(clock)
     ).call_function({"total": 0})
 
     assert (budget.select_row_key(error, 7), budget.select_row_key(ValueError(), 7)) == (7, 0)
+
+
+def test_call_waits_for_the_next_window_after_concurrent_calls_have_used_one():
+    """Windows of 20 s begin at 7 s and 27 s, and the attempt may wait for 17 s."""
+    now_s = 0.0
+    budget = RetryBudget(clock=SimpleNamespace(monotonic=lambda: now_s, time=lambda: now_s))
+    budget.begin_task(RunTask(0, [], 1, retry_timeouts_s={0: 17.0}))
+    first, second = (CallRetries(budget, has_other_rows=True, attempt_id=0) for _ in range(2))
+    first.plan_retry(ConnectionError())
+
+    for now_s in range(27):
+        if now_s == 7:
+            first.record_success()
+        assert second.plan_retry(ConnectionError()) is not None

@@ -112,6 +112,23 @@ def test_constructor_that_draws_while_its_seed_does_not_apply_is_refused(
     assert ".seed(SEED) at the start of the constructor" in message
 
 
+@pytest.mark.parametrize(
+    ("constructor", "module_name"),
+    [
+        ("self.g = np.random.RandomState(); self.g.set_state(np.random.get_state())", "numpy"),
+        ("self.g = pickle.loads(pickle.dumps(np.random.mtrand._rand))", "numpy"),
+        ("self.state = np.random.get_state(); np.random.seed(0)", "numpy"),
+        ("self.g = random.Random(); self.g.setstate(random.getstate())", "random"),
+    ],
+)
+def test_constructor_that_copies_a_state_without_the_seed_of_the_script_is_refused(
+    run_executors, constructor, module_name
+):
+    message, _ = run_executors(constructor)
+
+    assert f"its constructor draws from {module_name}" in message
+
+
 def test_constructor_may_draw_under_a_temporary_seed_and_pickle_the_generators(run_executors):
     constructor = (
         "states = random.getstate(), np.random.get_state(); random.seed(0); np.random.seed(0); "

@@ -15,7 +15,7 @@ from headrace.executor.runners.splitting import (
     plan_ranges,
     select_stored_ranges,
 )
-from headrace.protocol.messages.parts import PartId
+from headrace.protocol.messages.parts import INITIAL_PART_ROWS, PartId
 from headrace.storage.store import open_input
 
 RANGES = st.lists(st.tuples(st.sampled_from("ab"), st.integers(0, 49), st.integers(1, 20)))
@@ -40,6 +40,7 @@ def test_ranges_cover_each_unit_once_with_stored_parts_of_the_same_digest(weight
     [
         pytest.param(1.0, 4, 1000, 20, id="the decoder is the limit"),
         pytest.param(0.01, 50, 500, 10, id="the model is the limit"),
+        pytest.param(0.01, 16, INITIAL_PART_ROWS, 8, id="unmeasured, with cheap rows"),
         pytest.param(0.001, 1, 1000, 200, id="a short input"),
     ],
 )
@@ -55,7 +56,7 @@ def compute_digest(*rows):
     digest = RowDigest("split")
     for row in rows:
         digest.add_row(row)
-    return digest.format_digest()
+    return digest.format_digest(input_version=1)
 
 
 def test_digest_covers_the_values_of_rows_and_the_versions_of_files(tmp_path):

@@ -13,6 +13,7 @@ from headrace.table.maintenance.compaction import compact_table
 from headrace.table.maintenance.vacuum import vacuum_table
 from tests.support.commands import HEADRACE_COMMAND, run_headrace
 from tests.support.exports import FORMATS, read_export, read_table, sort_rows
+from tests.support.node_processes import wait_until
 from tests.support.table_runs import TWO_ROWS, run_job
 
 pytestmark = pytest.mark.slow
@@ -82,6 +83,26 @@ def test_cluster_export_continues_after_a_vacuum_of_its_files(cluster, tmp_path)
 
     assert result.file_count == 1
     assert read_export(tmp_path / "target", "lance") == read_table(table)
+
+
+def test_cluster_export_cancels_its_job_once_another_export_has_finished(tmp_path):
+    run_job(table := tmp_path / "table", dict.fromkeys("abcdefg", TWO_ROWS))
+    target = tmp_path / "target"
+
+    with hr.LocalCluster(memory="768MiB", cpus=1) as cluster:
+        rows = hr.from_items([0]).map(lambda row: time.sleep(600))
+        blocking_job = cluster.client.submit(rows.write_delta(tmp_path / "other"), priority=1)
+
+        def run_rival(copied_count, total_count):
+            if len(cluster.client.get_cluster_status().jobs) == 2:
+                hr.export_table(table, target, "iceberg")
+
+        hr.export_table(table, target, "iceberg", client=cluster.client, on_progress=run_rival)
+        blocking_job.cancel()
+        job_id = cluster.client.get_cluster_status().jobs[-1].job_id
+
+        wait_until(lambda: cluster.client.get_job(job_id).get_status().state == "cancelled")
+    assert read_export(target, "iceberg") == read_table(table)
 
 
 def test_command_reports_a_refusal_without_a_traceback(tmp_path):

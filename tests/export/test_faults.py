@@ -28,7 +28,7 @@ from tests.support.table_runs import THREE_ROWS, TWO_ROWS, TableRun, run_job
 CHANGES = [
     *itertools.product(FORMATS, ["first", "addition", "deletion"]),
     *itertools.product(["lance", "iceberg", "parquet"], ["column"]),
-    ("lance", "index"),
+    *itertools.product(["lance"], ["index", "indexed_column"]),
 ]
 
 
@@ -93,7 +93,9 @@ def iterate_attempts(tmp_path, format_name, change):
         history.export()
     if change == "addition":
         history.run_job({"d": TWO_ROWS})
-    elif change == "column":
+    elif change.endswith("column"):
+        if change == "indexed_column":
+            lance.dataset(history.target).create_scalar_index("input_id", "BTREE")
         DeltaTable(history.table).alter.add_columns(Field("added", "long"))
         history.run_job({"d": TWO_ROWS})
     elif change != "first":

@@ -13,6 +13,7 @@ import pytest
 import headrace as hr
 from headrace.errors import TableError
 from headrace.table.maintenance.compaction import compact_table
+from tests.support.expected_failures import build_xfail_param
 from tests.support.exports import (
     FORMATS,
     read_export,
@@ -20,6 +21,7 @@ from tests.support.exports import (
     read_samples,
     read_table,
     read_versions,
+    sort_rows,
 )
 
 pytestmark = pytest.mark.slow
@@ -199,6 +201,47 @@ def test_new_column_or_first_value_copies_only_the_new_file(write_rows, tmp_path
         versions = read_versions(target, format_name)
         assert [len(rows) for _, rows in versions] == [1, 2, 3]
         assert versions[0][1] == first_rows
+
+
+@pytest.mark.parametrize(
+    "is_indexed", [False, build_xfail_param(True, reason="only Overwrite needs no second commit")]
+)
+def test_each_lance_version_equals_a_delta_version_as_columns_are_added(
+    write_rows, tmp_path, is_indexed
+):
+    target = tmp_path / "target"
+    table = write_rows({"a": [ROW], "b": [ROW]})
+    hr.export_table(table, target, "lance")
+    expected_versions = [read_table(table)]
+    if is_indexed:
+        lance.dataset(target).create_scalar_index("input_id", "BTREE")
+        expected_versions *= 2
+
+    for input_id, row in [("c", {"added": {"x": [1]}}), ("a", {"unknown": [1.5], "zone": "z"})]:
+        write_rows({input_id: [ROW | row]})
+        hr.export_table(table, target, "lance")
+        expected_versions.append(read_table(table))
+
+    dataset = lance.dataset(target)
+    dataset.validate()
+    versions = (dataset.checkout_version(item["version"]) for item in dataset.versions())
+    assert [sort_rows(item.to_table().to_pylist()) for item in versions] == expected_versions
+
+
+def test_lance_keeps_its_indexes_as_columns_are_added(write_rows, tmp_path):
+    target = tmp_path / "target"
+    hr.export_table(table := write_rows({"a": [ROW]}), target, "lance")
+
+    for input_id, row in [("b", {"added": 1}), ("c", {"unknown": 1.5}), ("d", {"before": "x"})]:
+        if input_id == "c":
+            lance.dataset(target).create_scalar_index("input_id", "BTREE")
+        if input_id == "d":
+            lance.dataset(target).drop_index("input_id_idx")
+        write_rows({input_id: [ROW | row]})
+        hr.export_table(table, target, "lance")
+
+        assert read_export(target, "lance") == read_table(table)
+        assert bool(lance.dataset(target).describe_indices()) == (input_id == "c")
 
 
 @pytest.mark.parametrize("name", ["clip.score", "_rowid", "a`b"])

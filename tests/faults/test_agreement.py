@@ -1,6 +1,7 @@
 """Workers whose files, libraries or release differ compute no row."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -85,3 +86,30 @@ def test_library_that_all_workers_have_upgraded_needs_no_remedy(cluster):
     cluster.job = cluster.client.submit(cluster.pipeline)
 
     assert "worker_excluded" not in cluster.finish_job().event_counts
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("configure", [set_weights, install_library])
+def test_only_idle_worker_does_not_decide_the_first_job_of_a_table(cluster, configure):
+    def wait_for_ever(row):
+        time.sleep(600)
+
+    for worker in cluster.add_workers(2):
+        configure(worker, "1")
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(2)
+    # A job keeps one worker more than it has inputs, and first those with a share of its calls.
+    rows = hr.from_items([{}]).map(wait_for_ever, max_concurrency=2)
+    other_job = cluster.client.submit(rows.write_delta(f"{cluster.table_uri}-other"), priority=1)
+    cluster.wait_until(
+        lambda: any(w.leased_count for w in cluster.client.get_cluster_status().workers)
+    )
+    configure(stale_worker := cluster.add_worker(), "2")
+
+    cluster.submit_job()
+
+    cluster.wait_until(lambda: get_fault(cluster, stale_worker) or stale_worker.read_calls("embed"))
+    other_job.cancel()
+
+    cluster.finish_job()
+    assert not stale_worker.read_calls("embed")

@@ -2,10 +2,12 @@
 
 import re
 import subprocess
+import sys
 
 import pytest
 
 from headrace.errors import JobFailedError
+from tests.support.commands import HEADRACE_COMMAND
 from tests.support.fault_cluster import FINAL_ROW_DELAY_S, ROW_DELAY_S, TIMEOUT_S
 
 WRONG_SECRET_KEY = "wrong-secret-key"
@@ -163,7 +165,7 @@ def test_workers_that_lose_a_mount_during_the_job_are_excluded(cluster, name, fe
 def test_worker_whose_scratch_disk_fills_is_excluded(s3_cluster):
     worker, _ = s3_cluster.add_workers(2)
     (worker.directory / "scratch").mkdir()
-    script = 'mount -t tmpfs -o size=4m tmpfs scratch && exec "$@"'
+    script = 'mount -t tmpfs -o size=32m tmpfs scratch && exec "$@"'
     prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
     if subprocess.run([*prefix, "true"], cwd=worker.directory, timeout=TIMEOUT_S).returncode:
         pytest.skip("a small file system needs a user namespace and a mount namespace")
@@ -174,7 +176,7 @@ def test_worker_whose_scratch_disk_fills_is_excluded(s3_cluster):
 
     def fill_disk_and_get_fault():
         with pytest.raises(OSError, match="No space left"), open(filler_path, "ab") as file:
-            file.write(bytes(5 << 20))
+            file.write(bytes(33 << 20))
         return s3_cluster.get_worker_status(worker).fault
 
     assert "No space left" in s3_cluster.wait_until(fill_disk_and_get_fault)
@@ -191,6 +193,21 @@ def test_full_store_holds_the_job_until_it_has_space(s3_cluster, store_proxy):
     assert status.is_waiting and "XMinioStorageFull" in status.message
     store_proxy.is_full = False
     assert s3_cluster.finish_job().error_count == 0
+
+
+@pytest.mark.slow
+def test_store_that_stays_full_stops_the_job_resumably(s3_cluster, store_proxy):
+    script = (
+        "from headrace.coordinator.scheduling import unserved_stages; "
+        "unserved_stages.OUTAGE_TIMEOUT_S = 10; from headrace.cli import main; main()"
+    )
+    s3_cluster.coordinator.command[: len(HEADRACE_COMMAND)] = [sys.executable, "-c", script]
+    s3_cluster.add_worker()
+    s3_cluster.start_job()
+    store_proxy.is_full = True
+    assert "retries have failed for" in expect_job_failure(s3_cluster, "XMinioStorageFull")
+    store_proxy.is_full = False
+    assert resume_job(s3_cluster).skipped_count > 0
 
 
 @pytest.mark.slow

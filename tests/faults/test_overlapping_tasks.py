@@ -9,6 +9,7 @@ import headrace as hr
 from headrace.batch.layout import decode_records, encode_record
 from headrace.executor.process.main import run_executor
 from headrace.protocol.messages import executor as messages
+from headrace.protocol.messages.job import TableTarget
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.transport.blocking import BlockingChannel
 from headrace.units import KIB, MIB
@@ -53,9 +54,7 @@ def test_finishing_a_task_keeps_the_first_rows_of_the_next(tmp_path):
         scratch_limit_bytes=MIB,
         budget_bytes=512 * MIB,
         job_id="job",
-        table_uri=str(tmp_path),
-        epoch=1,
-        schema=None,
+        tables=[TableTarget(str(tmp_path), 1)],
         is_background=False,
     )
     arena = mmap.mmap(-1, 2 * MIB)

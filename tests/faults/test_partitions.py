@@ -199,6 +199,22 @@ def test_job_finishes_if_the_first_worker_cannot_reach_the_last(
 
 
 @pytest.mark.slow
+def test_job_without_any_row_finishes_if_its_fused_stages_cannot_reach_the_writer(cluster):
+    first, _, last = map(cluster.add_worker, ("a,b", "b", "write"))
+    cluster.block_traffic(first, last)
+    cluster.block_traffic(last, first)
+    for worker_count, node in enumerate(cluster.nodes):
+        node.start_process()
+        cluster.wait_for_worker_count(worker_count)
+    rows = hr.from_items([{"input_id": str(index)} for index in range(50)])
+    rows = rows.flat_map(lambda _: [], name="a").map(lambda row: row, name="b")
+
+    status = cluster.client.submit(rows.write_delta(cluster.directory / "chain")).wait(TIMEOUT_S)
+
+    assert (status.committed_count, status.row_count) == (50, 0)
+
+
+@pytest.mark.slow
 def test_rows_of_a_limited_stage_are_computed_again_on_a_worker_with_a_route(cluster):
     first, _, last = map(cluster.add_worker, ("resize,embed", "decode,embed", "score,write"))
     cluster.block_traffic(first, last)

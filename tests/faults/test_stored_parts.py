@@ -7,7 +7,7 @@ import headrace as hr
 from headrace.table.delta.table_store import TableStore
 from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.writing.part_names import list_parts
-from tests.support.fault_cluster import FINAL_ROW_DELAY_S, TIMEOUT_S
+from tests.support.fault_cluster import FINAL_ROW_DELAY_S, ROW_DELAY_S, TIMEOUT_S
 from tests.support.fault_stages import Embedder, read_clock
 from tests.support.media_files import build_noise, encode_audio, encode_video
 from tests.support.split_stages import count_up, prepare_for_embedder, split_range
@@ -19,6 +19,7 @@ pytestmark = pytest.mark.slow
 ROW_COUNT = 4000
 VIDEO_ENCODINGS = {
     "video": ("mp4", ""),
+    "large video with the default fetch": ("mp4", ""),
     "video without an index": ("mpegts", ""),
     "video whose parts fail their check": ("mp4", "intra-refresh=1"),
 }
@@ -40,8 +41,11 @@ def build_source(kind, directory):
             container_format=container_format,
             codec_attributes={"options": options | {"preset": "ultrafast"}},
         )
+        if "default fetch" in kind:
+            data += (size_bytes := 33 << 20).to_bytes(4, "big") + b"free" + bytes(size_bytes - 8)
         path.write_bytes(data)
-    source = hr.from_items([{"input_id": "long", "uri": str(path)}]).fetch(mode="file")
+    source = hr.from_items([{"input_id": "long", "uri": str(path)}])
+    source = source.fetch() if "default fetch" in kind else source.fetch(mode="file")
     return source.decode_audio(window_s=0.1) if kind == "audio" else source.decode_video()
 
 
@@ -100,7 +104,7 @@ def list_row_indexes(parts, rows_per_unit=10):
 
 @pytest.mark.parametrize("kind", ["split", "audio", *VIDEO_ENCODINGS])
 def test_retry_after_a_killed_worker_skips_the_stored_parts(cluster, kind):
-    rows_per_unit = 10 if kind in ("split", "video") else 1
+    rows_per_unit = 10 if kind in ("split", "video") or "default fetch" in kind else 1
     job = LongJob(cluster, kind)
     parts = job.wait_for_parts()
     assert read_rows(job.table_uri) == []
@@ -138,6 +142,49 @@ def test_restarted_cluster_uses_parts_only_with_the_same_weights(cluster, weight
     assert job.finish_job() & indexes == (indexes if weights else set())
 
 
+def select_range(row):
+    return {"start": 0, "stop": int(row["stop"])}
+
+
+class WatchingLongJob(LongJob):
+    """Its split rows do not show the version of their input."""
+
+    def __init__(self, cluster):
+        self.cluster, self.table_uri = cluster, f"{cluster.table_uri}-long"
+        self.store = TableStore(self.table_uri)
+        self.manifest_path = cluster.directory / "watched.csv"
+        self.write_manifest(f"long,{ROW_COUNT},1")
+        source = hr.read_manifest(self.manifest_path, id_column="id", version_column="version")
+        rows = source.map(select_range).flat_map(count_up, split=split_range)
+        pipeline = rows.map(prepare_for_embedder).map_batches(
+            Embedder, name="embed", resources={"model": 1}
+        )
+        cluster.add_workers(1)
+        cluster.start_nodes()
+        self.job = cluster.client.submit(pipeline.write_delta(self.table_uri), watch_s=1)
+
+    def write_manifest(self, *lines):
+        self.manifest_path.write_text("\n".join(["id,stop,version", *lines]))
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_new_run_uses_the_parts_of_an_input_that_has_the_same_version(cluster, version):
+    job = WatchingLongJob(cluster)
+    indexes = list_row_indexes(job.wait_for_parts())
+    for node in cluster.nodes:
+        node.kill_processes()
+    job.write_manifest("empty,0,1", f"long,{ROW_COUNT},{version}")
+    start_s = read_clock()
+    cluster.workers[0].set_row_delay(FINAL_ROW_DELAY_S)
+
+    cluster.start_nodes()
+    cluster.wait_until(lambda: job.job.get_status().committed_count == 2 and not job.list_parts())
+
+    rows = read_columns(job.table_uri, ["row_index", "checksum"])
+    assert rows == [(index, 7 * index) for index in range(ROW_COUNT)]
+    assert job.list_computed_rows(start_s) & indexes == (indexes if version == 2 else set())
+
+
 def test_parts_of_a_local_file_that_was_overwritten_are_not_used(cluster):
     job = LongJob(cluster)
     parts = job.wait_for_parts()
@@ -162,6 +209,59 @@ def test_missing_and_damaged_parts_are_computed_again(cluster):
 
     assert computed_rows >= list_row_indexes([missing, damaged])
     assert intact and computed_rows.isdisjoint(list_row_indexes(intact))
+
+
+def start_replay(job, stage=None):
+    """Finish `job`, and submit another one that has one short input besides."""
+    job.finish_job()
+    job.cluster.workers[0].set_row_delay(ROW_DELAY_S)
+    uri = str(job.cluster.directory / "recording")
+    items = [
+        {"input_id": input_id, "uri": uri, "start": start, "stop": stop}
+        for input_id, start, stop in [("long", 0, ROW_COUNT), ("short", -1, 0)]
+    ]
+    rows = hr.from_items(items).flat_map(stage or count_up, split=split_range)
+    rows = rows.map(prepare_for_embedder)
+    rows = rows.map_batches(Embedder, name="embed", resources={"model": 1})
+    on_change = "replay" if stage else "error"
+    job.job = job.cluster.client.submit(rows.write_delta(job.table_uri, on_change=on_change))
+
+
+@pytest.mark.parametrize("restarts_coordinator", [False, True])
+def test_replay_after_a_killed_worker_skips_its_stored_parts(cluster, restarts_coordinator):
+    start_replay(job := LongJob(cluster))
+    # The check of a new worker computes the first rows again, until its writer has some of them.
+    while not (stored_rows := list_row_indexes(job.wait_for_parts()) - set(range(600))):
+        pass
+
+    for node in cluster.nodes if restarts_coordinator else cluster.workers:
+        node.kill_processes()
+    start_s = read_clock()
+    cluster.start_nodes()
+    cluster.wait_until(lambda: max(job.list_computed_rows(start_s), default=0) > max(stored_rows))
+    cluster.workers[0].set_row_delay(FINAL_ROW_DELAY_S)
+    status = job.job.wait(TIMEOUT_S)
+
+    assert (status.committed_count, len(read_rows(job.table_uri))) == (1, ROW_COUNT + 1)
+    computed_rows = job.list_computed_rows(start_s)
+    assert stored_rows and computed_rows.isdisjoint(stored_rows) and ROW_COUNT - 1 in computed_rows
+    assert list_parts(job.store) == []
+
+
+def test_replay_from_stored_parts_finds_a_missing_last_row(cluster):
+    def omit_last_row(row):
+        return (item for item in count_up(row) if item["index"] != ROW_COUNT - 1)
+
+    start_replay(job := LongJob(cluster), omit_last_row)
+    job.wait_for_parts()
+
+    cluster.workers[0].kill_processes()
+    cluster.workers[0].set_row_delay(FINAL_ROW_DELAY_S)
+    cluster.start_nodes()
+
+    with pytest.raises(hr.JobFailedError, match=f"has {ROW_COUNT - 1} rows, not {ROW_COUNT}"):
+        job.job.wait(TIMEOUT_S)
+    assert len(read_rows(job.table_uri)) == ROW_COUNT
 
 
 def test_deletion_stops_a_job_that_only_stores_parts(cluster):

@@ -1,4 +1,4 @@
-"""Many inputs that hang in one async stage."""
+"""Inputs that hang in an async stage."""
 
 import asyncio
 
@@ -6,17 +6,41 @@ import pytest
 
 import headrace as hr
 
-# Longer than the threshold of a stall. With 3 s the job ends in time.
-TIMEOUT_S = 20
+TIMEOUT_S = 16
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is repeated twice in place")
+def test_call_that_always_hangs_runs_at_most_once_in_each_attempt(tmp_path):
+    async def call_service(row):
+        if row["is_hanging"]:
+            with (tmp_path / "calls").open("a") as file:
+                file.write("x")
+            await asyncio.sleep(9999)
+        return row
+
+    rows = hr.from_items(range(8)).flat_map(
+        lambda row: [{"is_hanging": row["item"] == index == 7} for index in range(20)]
+    )
+    rows = rows.map(call_service, timeout_s=TIMEOUT_S)
+
+    with hr.LocalCluster(memory="512MiB", cpus=2) as cluster:
+        job = cluster.client.submit(rows.write_delta(tmp_path / "table", max_error_rate=0.5))
+        job.wait(220)
+
+    # The first attempt, the confirming one, and a retry that may have started.
+    assert (tmp_path / "calls").stat().st_size <= 3
 
 
 @pytest.mark.slow
 @pytest.mark.xfail(
-    reason="isolated retries remain queued for the async stage; the cause is not traced",
+    reason="each call is repeated twice in place",
     raises=TimeoutError,
     strict=False,  # The order of the timeouts depends on timing.
 )
 def test_job_with_many_async_hangs_ends_within_a_timeout_and_a_minute(tmp_path):
+    timeout_s = 20  # Longer than the threshold of a stall. With 3 s the job ends in time.
+
     def generate_rows(row):
         return [{"is_hanging": 200 <= row["item"] < 300 and index == 11} for index in range(20)]
 
@@ -24,10 +48,10 @@ def test_job_with_many_async_hangs_ends_within_a_timeout_and_a_minute(tmp_path):
         await asyncio.sleep(9999 if row["is_hanging"] else 0.001)
         return row
 
-    rows = hr.from_items(range(400)).flat_map(generate_rows).map(call_service, timeout_s=TIMEOUT_S)
+    rows = hr.from_items(range(400)).flat_map(generate_rows).map(call_service, timeout_s=timeout_s)
 
     with hr.LocalCluster(memory="512MiB", cpus=2) as cluster:
         job = cluster.client.submit(rows.write_delta(tmp_path / "table", max_error_rate=0.5))
 
         # The valid inputs take under 10 s.
-        assert job.wait(TIMEOUT_S + 70).error_count == 100
+        assert job.wait(timeout_s + 70).error_count == 100

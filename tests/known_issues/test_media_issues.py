@@ -1,5 +1,6 @@
 """Open bugs of the media stages."""
 
+import contextlib
 import io
 
 import av
@@ -9,6 +10,7 @@ import pytest
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.media.video import VideoDecoder
+from headrace.storage.reader import open_version
 from tests.media.test_image_structure import decode_image, encode_image
 from tests.media.test_timestamps import encode_with_late_frames, list_times
 from tests.support.expected_failures import build_xfail_param
@@ -19,6 +21,7 @@ from tests.support.media_files import (
     encode_audio,
     encode_video,
 )
+from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
 
 @pytest.mark.xfail(reason="it looks like a damaged slice", strict=True, raises=MediaError)
@@ -44,30 +47,6 @@ def test_later_part_of_silent_raw_aac_may_start_within_its_first_frame():
     rows = list(AudioDecoder()({"data": data + data[4:]}))
 
     assert sum(len(row["samples"]) for row in rows) > 1.9 * 16_000
-
-
-@pytest.mark.xfail(
-    reason="the wrong sets decode without an error", strict=True, raises=AssertionError
-)
-def test_selection_equals_a_full_decode_if_a_joined_part_has_lost_its_parameter_sets():
-    def encode_part(b_frame_count):
-        parameters = f"log-level=none:pools=none:keyint=5:b-adapt=0:bframes={b_frame_count}"
-        attributes = {"options": {"x265-params": parameters}}
-        return encode_video(build_noise(20), codec="libx265", codec_attributes=attributes)
-
-    def append_part(packets):
-        with av.open(io.BytesIO(encode_part(3))) as container:
-            later_packets = [packet for packet in container.demux() if packet.size]
-        for packet in later_packets:
-            packet.pts, packet.dts = (t + 22 * packet.duration for t in (packet.pts, packet.dts))
-        return [*packets, *later_packets]
-
-    data = copy_packets(encode_part(0), "mp4", append_part)
-
-    rows = list(VideoDecoder(keyframes_only=True)({"data": data}))
-
-    all_rows = list(VideoDecoder()({"data": data}))
-    np.testing.assert_equal(rows, [all_rows[row["frame_index"]] for row in rows])
 
 
 def count_frames(data):
@@ -112,3 +91,22 @@ def test_binary_data_after_nut_is_ignored(trailer_bytes):
     data = encode_video(build_noise(14), container_format="nut", codec="mpeg4")
 
     assert count_frames(data + np.random.default_rng(10).bytes(60_000)[:trailer_bytes]) == 14
+
+
+@pytest.mark.xfail(reason="FFmpeg reports no missing blocks", strict=True, raises=AssertionError)
+def test_hevc_slice_that_ends_early_gives_an_error_or_the_same_pixels_in_parts():
+    parameters = "log-level=none:pools=none:keyint=10:open-gop=0:scenecut=0"
+    attributes = {"options": {"x265-params": parameters}}
+    original = encode_video(build_noise(20, 128, 192), codec="libx265", codec_attributes=attributes)
+    with av.open(io.BytesIO(original)) as container:
+        keyframe = container.streams.video[0].index_entries[10]
+        offsets = range(keyframe.pos + 100, keyframe.pos + keyframe.size, 8)
+    decoder = VideoDecoder()
+
+    # About one change in a hundred sets the flag that ends the slice.
+    for offset in offsets:
+        data = original[:offset] + b"\xff" + original[offset + 1 :]
+        row = {"data": open_version(StoredObject(data))}
+        with contextlib.suppress(MediaError):
+            rows = decode_parts(decoder, row, build_parts(decoder, row))
+            assert np.array_equal(rows[10]["frame"], list(decoder(row))[10]["frame"])

@@ -1,13 +1,16 @@
 """Differential test: the parts of a changed file give the error or the frames of a full decode."""
 
+import itertools
 import random
+from functools import partial
 
 import pytest
 
+from headrace.batch.splits import SplitMismatchError
 from headrace.errors import MediaError
 from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
-from tests.media.test_sampling import ENCODINGS, build_motion
+from tests.media.test_sampling import ENCODINGS, build_motion, draw_joined_video
 from tests.support.media_files import encode_video
 from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
@@ -63,3 +66,35 @@ def test_parts_have_the_outcome_of_a_full_decode(name, container_format, seeds):
                 (seed, labels and len(labels), expected_labels and len(expected_labels))
             )
     assert not differences
+
+
+def decode_with_early_stops(decoder, row):
+    """Stop each part at the first row of its second unit, as an executor that shares it does."""
+    rows, part = [], row
+    try:
+        while (split := decoder.plan_split(part)) and len(split.row_counts) > 1:
+            first_rows = decoder(split.build_part(0, len(split.row_counts)))
+            rows += list(itertools.islice(first_rows, split.row_counts[0] + 1))[:-1]
+            part = split.build_part(1, len(split.row_counts))
+        return rows + list(decoder(part))
+    except SplitMismatchError:
+        return list(decoder(row))
+
+
+@pytest.mark.parametrize("fps", [None, 2])
+@pytest.mark.parametrize("name", ["h264-pyramid", "h264-open", "hevc-open", "mpeg2"])
+def test_parts_that_stop_early_have_the_outcome_of_one_pass(name, fps):
+    codec, options, _ = ENCODINGS[name]
+    options = {key: value.format(gop=10) for key, value in options.items()}
+    pictures = build_motion(50, random.Random(0))
+    files = [original := encode_video(pictures, codec=codec, codec_attributes={"options": options})]
+    files += [change_bytes(original, random.Random(seed)) for seed in range(20)]
+    files += [draw_joined_video(name, random.Random(seed)) for seed in range(4)]
+    decoder = VideoDecoder(fps, (8, 8))
+
+    for data in files:
+        row = {"data": open_version(StoredObject(data))}
+
+        labels = list_labels(partial(decode_with_early_stops, decoder, row))
+
+        assert labels == list_labels(partial(decoder, {"data": data}))

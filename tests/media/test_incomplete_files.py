@@ -11,13 +11,16 @@ import pytest
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.media.video import VideoDecoder
+from headrace.storage.reader import open_version
 from tests.support.media_files import (
     build_noise,
     build_tone,
     copy_packets,
     encode_audio,
     encode_video,
+    make_encoder_deterministic,
 )
+from tests.support.media_parts import StoredObject
 
 TRAILERS = [b"TAGTitle".ljust(128, b"\0"), bytes(1000), b"\r\n--boundary--\r\n" * 9]
 DASH_OPTIONS = {"movflags": "dash+global_sidx", "frag_duration": "200000"}
@@ -32,6 +35,7 @@ def encode_with_pcm(container_format, codec, pixel_format="yuv420p", amplitude=1
     with av.open(file, "w", container_format) as container:
         video = container.add_stream(codec, rate=25)
         video.cctx.width, video.cctx.height, video.cctx.pix_fmt = 64, 48, pixel_format
+        make_encoder_deterministic(video)
         audio = container.add_stream("pcm_s16le", rate=48_000, layout="mono")
         for index, picture in enumerate(build_noise(50)):
             container.mux(video.encode(av.VideoFrame.from_ndarray(picture, "rgb24")))
@@ -316,3 +320,14 @@ def test_program_stream_that_stops_in_a_unit_of_several_packets_is_no_error(is_v
 
     assert row_counts == sorted(row_counts)
     assert 0.4 * len(decode_rows(decoder, data)) < row_counts[0] < row_counts[-1]
+
+
+@pytest.mark.parametrize("container_format", ["wav", "caf"])
+def test_padding_of_a_preallocated_audio_file_is_not_read(container_format):
+    data = encode_audio(build_tone(1, 16_000), 16_000, container_format)
+    stored = StoredObject(data + bytes(50_000_000))
+
+    rows = list(AudioDecoder()({"data": open_version(stored)}))
+
+    np.testing.assert_equal(rows, list(AudioDecoder()({"data": data})))
+    assert sum(stored.read_sizes) < 5_000_000

@@ -12,6 +12,7 @@ from PIL import ExifTags, Image, ImageOps
 
 from headrace.errors import ConfigurationError, MediaError
 from headrace.media.image import ImageDecoder
+from headrace.media.image.jpeg import JpegFile, split_jpeg
 from headrace.media.image.resize import MAX_REDUCTION, resize_pixels
 
 
@@ -128,3 +129,31 @@ def test_orientation_without_a_whole_value_is_ignored():
     for type_id in range(1, 14):
         damaged = data.replace(entry, entry[:3] + bytes([type_id]) + entry[4:])
         assert decode_image(damaged).shape in ((16, 24, 3), (24, 16, 3))
+
+
+def get_outcome(data, quality):
+    try:
+        return decode_image(data, (8, 8), quality=quality).tobytes()
+    except MediaError:
+        return None
+
+
+@pytest.mark.filterwarnings("ignore::PIL.Image.DecompressionBombWarning")
+@pytest.mark.parametrize("options", [{}, {"progressive": True}, {"subsampling": 1}])
+@pytest.mark.parametrize("mode", ["RGB", "L"])
+def test_changed_header_without_metadata_has_the_outcome_that_pillow_gives(
+    mode, options, monkeypatch
+):
+    file, generator = io.BytesIO(), np.random.default_rng(0)
+    Image.fromarray(draw_photo(40, 56)).convert(mode).save(file, "JPEG", comment="a", **options)
+    original = file.getvalue()
+    assert split_jpeg(original).read_plain_header() == ((40, 56), mode)
+    cases = [(original, "exact"), (original, "fast")]
+    for offset in range(3, original.index(b"\xff\xda") + 14):
+        data = original[:offset] + generator.bytes(1) + original[offset + 1 :]
+        cases.append((data, generator.choice(["exact", "fast"])))
+
+    outcomes = [get_outcome(*case) for case in cases]
+
+    monkeypatch.setattr(JpegFile, "read_plain_header", lambda _: None)
+    assert outcomes == [get_outcome(*case) for case in cases]

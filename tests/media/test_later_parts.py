@@ -29,7 +29,7 @@ def count_rows(decoder, data):
 def test_transport_stream_that_continues_with_other_pids_is_an_error(decoder):
     later_part = encode_transport_stream(container_options={"mpegts_start_pid": "512"})
 
-    with pytest.raises(MediaError, match="later part"):
+    with pytest.raises(MediaError, match="later recording"):
         count_rows(decoder, encode_transport_stream() + later_part)
 
 
@@ -43,7 +43,7 @@ def test_transport_stream_that_continues_with_another_codec_is_an_error():
 def test_chained_ogg_with_other_channels_is_damaged():
     data = encode_opus(channel_count=1) + encode_opus(channel_count=2)
 
-    with pytest.raises(MediaError, match="later part"):
+    with pytest.raises(MediaError, match="later recording"):
         count_rows(AudioDecoder(), data)
     assert list(AudioDecoder(tolerate_damage=True)({"data": data}))[-1]["is_damaged"]
 

@@ -9,7 +9,7 @@ import av
 import numpy as np
 import pytest
 
-from headrace.media.video import VideoDecoder, packet_readers
+from headrace.media.video import VideoDecoder, packet_readers, sampling
 from headrace.media.video.frames import FrameConverter
 from headrace.media.video.selection import Frame, FrameSelection
 from headrace.storage.reader import open_version
@@ -270,3 +270,53 @@ def test_sparse_selection_decodes_few_frames(name, container_format, monkeypatch
 
     assert len(list(VideoDecoder(fps=0.5)({"data": data}))) == 2
     assert len(decoded_pictures) <= 12
+
+
+@pytest.mark.parametrize("is_decoded_fully", [False, True])
+@pytest.mark.parametrize("name", ["h264-no-b", "h264-pyramid", "h264-open", "vp9", "av1"])
+def test_keyframes_that_an_mp4_index_omits_are_never_selected(name, is_decoded_fully, monkeypatch):
+    codec, options, _ = ENCODINGS[name]
+    options = {key: value.format(gop=10) for key, value in options.items()}
+    pictures = build_motion(80, random.Random(0))
+    data = bytearray(encode_video(pictures, codec=codec, codec_attributes={"options": options}))
+    all_frames = decode_all_frames(data)
+    keyframe_indices = [frame.frame_index for frame in all_frames if frame.is_keyframe][::3]
+    # After its version, this box has a count and the numbers of the keyframes.
+    table = np.frombuffer(data, ">u4", offset=data.rindex(b"stss") + 8, count=9)
+    table[:4] = [3, *table[1::3]]
+    all_frames = [
+        frame._replace(is_keyframe=frame.frame_index in keyframe_indices) for frame in all_frames
+    ]
+    if is_decoded_fully:
+        monkeypatch.setattr(sampling, "can_skip_packets", lambda _: False)
+
+    for selection in (
+        FrameSelection(keyframes_only=True),
+        FrameSelection(fps=2, prefer_keyframes=True),
+        FrameSelection(frame_count=5, prefer_keyframes=True),
+    ):
+        rows = decode_selection(bytes(data), selection)
+
+        expected_indices = [frame.frame_index for frame in selection.select_frames(all_frames)]
+        assert [row["frame_index"] for row in rows] == expected_indices, selection
+
+
+def draw_fragmented_video(name, generator):
+    codec, options, _ = ENCODINGS[name]
+    options = {key: value.format(gop=generator.randint(8, 30)) for key, value in options.items()}
+    flags = generator.choice(["frag_keyframe+empty_moov", "frag_keyframe", "dash+global_sidx"])
+    attributes = generator.choice([{}, {"colorspace": 1, "color_range": 2}])
+    return encode_video(
+        build_motion(generator.randint(40, 90), generator),
+        codec=codec,
+        container_options={"movflags": flags},
+        codec_attributes={"options": options, **attributes},
+        audio_s=generator.choice([0, 2]),
+    )
+
+
+@pytest.mark.parametrize("seeds", [range(2), pytest.param(range(2, 20), marks=pytest.mark.slow)])
+@pytest.mark.parametrize("name", ["h264-pyramid", "h264-open", "hevc-open", "vp9", "av1"])
+def test_selections_of_a_fragmented_file_equal_a_full_decode(name, seeds):
+    for seed in seeds:
+        assert_selections_equal_a_full_decode(name, seed, draw_fragmented_video)

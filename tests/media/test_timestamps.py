@@ -11,7 +11,13 @@ import pytest
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.media.video import VideoDecoder
-from tests.support.media_files import build_noise, build_tone, encode_audio, encode_video
+from tests.support.media_files import (
+    build_noise,
+    build_tone,
+    encode_audio,
+    encode_video,
+    make_encoder_deterministic,
+)
 
 SAMPLE_RATE = 48_000
 VIDEO_PID, AUDIO_PID = 256, 257
@@ -26,8 +32,8 @@ def encode_markers(
     with av.open(file, "w", container_format, container_options=options) as container:
         video = container.add_stream("libx264", rate=25)
         video.cctx.width = video.cctx.height = 16
-        video.cctx.thread_count = 1
         video.cctx.options = {"x264-params": f"keyint=25:b-adapt=0:bframes={b_frame_count}"}
+        make_encoder_deterministic(video)
         audio = container.add_stream("aac", rate=SAMPLE_RATE, layout="mono")
         packets = []
         for index in range(25 * starts_s[0], 25 * duration_s):
@@ -163,7 +169,7 @@ def test_time_continues_in_concatenated_files(options, frame_count):
 def test_concatenated_matroska_files_that_ffmpeg_skips_are_damage():
     data = encode_video(build_noise(10, 16, 16), container_format="matroska") * 3
 
-    with pytest.raises(MediaError, match="2 of its 3 parts"):
+    with pytest.raises(MediaError, match="2 of its 3 recordings"):
         list_times(data, fps=1)
 
 
@@ -396,6 +402,7 @@ def test_time_continues_after_a_pause_in_reordered_video(pause_index, pause_s):
         stream = container.add_stream("libx264", rate=25)
         stream.cctx.width = stream.cctx.height = 16
         stream.cctx.options = {"x264-params": "keyint=25:scenecut=0:b-adapt=0:bframes=3"}
+        make_encoder_deterministic(stream)
         for index, pixels in enumerate(build_noise(50, 16, 16)):
             frame = av.VideoFrame.from_ndarray(pixels, "rgb24")
             frame.pts = index + 25 * pause_s * (index >= pause_index)
@@ -411,3 +418,154 @@ def test_joined_parts_of_one_frame_have_distinct_times(codec):
     data = encode_video(build_noise(1), container_format="mpegts", codec=codec) * 10
 
     assert list_times(data) == pytest.approx([index / 25 for index in range(10)])
+
+
+@pytest.mark.parametrize("frame_counts", [(2, 1), (1, 5, 1), (5, 1, 5), (2, 2, 2), (30, 1, 1, 30)])
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+@pytest.mark.parametrize("codec", ["libx264", "mpeg1video", "mpeg2video"])
+@pytest.mark.parametrize("container_format", ["mpegts", "vob"])
+def test_joined_mpeg_parts_of_any_length_repeat_no_time(
+    container_format, codec, b_frame_count, frame_counts
+):
+    options = {"codec": codec, "codec_attributes": {"max_b_frames": b_frame_count}}
+    data = b"".join(
+        encode_video(build_noise(frame_count), container_format=container_format, **options)
+        for frame_count in frame_counts
+    )
+
+    times_s = list_times(data)
+
+    assert np.diff(times_s).min() > 0.039
+    assert times_s == pytest.approx(np.arange(sum(frame_counts)) / 25, abs=0.04 * len(frame_counts))
+
+
+def test_short_recordings_after_a_reordered_one_repeat_no_time():
+    options = {"container_format": "mpegts", "codec_attributes": {"max_b_frames": 2}}
+    data = b"".join(encode_video(build_noise(count), **options) for count in (8, 2, 2, 1))
+
+    assert np.diff(list_times(data)).min() > 0.039
+
+
+def test_mpeg_ts_of_under_eleven_packets_is_decoded():
+    data = encode_video(build_noise(2, 16, 16), container_format="mpegts")
+
+    assert len(data) < 11 * 188
+    assert list_times(data) == pytest.approx([0, 0.04])
+
+
+def join_random_program_streams(seed, codec, b_frame_count, frame_counts, size=(48, 64)):
+    """The seed decides the packets' sizes, and so which of them get timestamps in MPEG-PS."""
+    generator = np.random.default_rng(seed)
+    options = {"codec": codec, "codec_attributes": {"max_b_frames": b_frame_count}}
+    parts = (generator.integers(0, 256, (count, *size, 3), "uint8") for count in frame_counts)
+    return b"".join(encode_video(list(part), container_format="vob", **options) for part in parts)
+
+
+@pytest.mark.parametrize("seed", [13, 21, 62])
+def test_frame_without_a_pts_ignores_the_dts_of_the_next_mpeg_ps_part(seed):
+    data = join_random_program_streams(seed, "libx264", 2, (30, 1, 1, 30))
+
+    assert list_times(data) == pytest.approx(np.arange(62) / 25)
+
+
+@pytest.mark.parametrize("frame_counts", [(5, 5), (5, 8), (8, 1, 1, 3), (3, 13, 1, 1), (13, 3, 30)])
+@pytest.mark.parametrize("b_frame_count", [0, 3])
+@pytest.mark.parametrize("codec", ["libx264", "mpeg2video"])
+def test_joined_mpeg_ps_parts_with_few_timestamps_repeat_no_time(
+    codec, b_frame_count, frame_counts
+):
+    for seed in range(5):
+        data = join_random_program_streams(seed, codec, b_frame_count, frame_counts, size=(32, 48))
+
+        times_s = list_times(data)
+
+        assert np.diff(times_s).min() > 0.039
+        expected_s = np.arange(sum(frame_counts)) / 25
+        assert times_s == pytest.approx(expected_s, abs=0.04 * len(frame_counts))
+
+
+def test_mpeg_frame_with_the_timestamp_of_its_predecessor_follows_it():
+    data = encode_markers("mpegts", 2)
+
+    data = shift_pes_timestamps(data, [VIDEO_PID], lambda index: -0.04 * (index == 10))
+
+    assert list_times(data) == pytest.approx(list_times(encode_markers("mpegts", 2)))
+
+
+@pytest.mark.parametrize("container_format", ["mpeg", "vob"])
+def test_only_frame_of_mpeg_ps_has_time_zero(container_format):
+    options = {"codec": "mpeg2video", "codec_attributes": {"max_b_frames": 0}}
+    data = encode_video(build_noise(1), container_format=container_format, **options)
+
+    assert list_times(data) == [0]
+
+
+def test_timestamp_that_ffmpeg_guesses_late_in_mpeg_ps_moves_no_other_frame():
+    options = {"container_format": "vob", "codec_attributes": {"max_b_frames": 0}}
+    data = encode_video(build_noise(200), **options)
+
+    errors_s = np.abs(np.array(list_times(data)) - np.arange(200) / 25)
+
+    assert errors_s.max() < 0.001
+
+
+@pytest.mark.parametrize(
+    ("codec", "b_frame_count", "size"), [("libx264", 3, (96, 128)), ("mpeg2video", 0, (48, 64))]
+)
+def test_timestamp_that_ffmpeg_gives_to_the_previous_frame_is_ignored(codec, b_frame_count, size):
+    generator = np.random.default_rng(b_frame_count)
+    picture = generator.integers(0, 256, (*size, 3), "uint8")
+    grain = (generator.integers(0, 48, picture.shape, "uint8") for _ in range(1000))
+    pictures = [np.roll(picture, index, axis=1) ^ noise for index, noise in enumerate(grain)]
+    options = {"preset": "veryfast"} if codec == "libx264" else {}
+    attributes = {"max_b_frames": b_frame_count, "options": options}
+    data = encode_video(pictures, container_format="vob", codec=codec, codec_attributes=attributes)
+
+    assert list_times(data) == pytest.approx(np.arange(1000) / 25)
+
+
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+def test_mpeg4_frames_without_a_duration_advance_in_mpeg_ps(b_frame_count):
+    rate, file = Fraction(30_000, 1001), io.BytesIO()
+    with av.open(file, "w", "vob") as container:
+        stream = container.add_stream("mpeg4", rate=rate, width=64, height=48)
+        stream.cctx.max_b_frames = b_frame_count
+        make_encoder_deterministic(stream)
+        for index, pixels in enumerate(build_noise(100)):
+            frame = av.VideoFrame.from_ndarray(pixels, "rgb24")
+            frame.pts = index
+            container.mux(stream.encode(frame))
+        container.mux(stream.encode())
+
+    assert list_times(file.getvalue()) == pytest.approx(np.arange(100) / float(rate), abs=0.001)
+
+
+def test_frame_without_a_pts_after_dropped_frames_has_the_time_of_its_dts():
+    timestamps = [index for index in range(120) if index % 5 != 4]
+    attributes = {"options": {"x264-params": "bframes=2:b-adapt=0:scenecut=0"}}
+    pictures = build_noise(len(timestamps))
+    data = encode_video(
+        pictures, container_format="vob", timestamps=timestamps, codec_attributes=attributes
+    )
+    with av.open(io.BytesIO(data)) as container:
+        frames = list(container.decode())
+    indexes = [i for i, frame in enumerate(frames) if frame.pts is None and frame.dts is not None]
+
+    times_s = np.array(list_times(data))
+
+    assert np.diff(times_s).min() > 0.039
+    assert any(timestamps[index] % 5 == 0 for index in indexes)
+    assert times_s[indexes] == pytest.approx(np.array(timestamps)[indexes] / 25)
+
+
+@pytest.mark.parametrize(
+    "compute_shift_s",
+    [lambda index: random.Random(index).uniform(-0.03, 0.03), lambda index: -0.04 * (index % 2)],
+    ids=["jitter", "pairs"],
+)
+def test_small_errors_of_mpeg_timestamps_do_not_grow(compute_shift_s):
+    data = shift_pes_timestamps(encode_markers("mpegts", 20), [VIDEO_PID, AUDIO_PID], lambda _: 9)
+
+    times_s = list_times(shift_pes_timestamps(data, [VIDEO_PID], compute_shift_s))
+
+    assert times_s == pytest.approx(list_times(data), abs=0.041)

@@ -49,8 +49,8 @@ def test_job_spec_holds_the_options_and_absolute_paths(tmp_path, monkeypatch):
     assert spec.source == ManifestSource(
         [str(tmp_path / "clips.parquet")], "id", "path", requires_uri=True
     )
-    assert spec.table_uri == str(tmp_path / "table")
-    assert (spec.version, spec.max_error_rate) == ("v2", 0.1)
+    assert spec.tables[0].uri == str(tmp_path / "table")
+    assert (spec.tables[0].version, spec.tables[0].max_error_rate) == ("v2", 0.1)
     assert (spec.limit, spec.retry_errors) == (5, True)
     assert [stage.kind for stage in spec.stages] == ["fetch", "flat_map", "map_batches", "write"]
     assert [stage.name for stage in spec.stages] == ["fetch", "generate_rows", "Scaler", "write"]

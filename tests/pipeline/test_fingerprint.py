@@ -17,7 +17,7 @@ import pytest
 
 import headrace as hr
 from headrace.pipeline.fingerprint import compute_digest
-from headrace.protocol.fingerprint_parts import list_changed_parts
+from headrace.protocol.fingerprint_components import list_changed_components
 
 IMPORTS = """
 import abc, argparse, collections, contextlib, dataclasses, datetime, decimal, enum, functools
@@ -307,7 +307,7 @@ def test_process_directory_hash_seed_comments_and_launch_method_do_not_matter(tm
 
     old, new = run_programs(first, "script", "1", names), run_programs(second, "import", "2", names)
 
-    changes = {name: list_changed_parts(old[name], new[name]) for name in names}
+    changes = {name: list_changed_components(old[name], new[name]) for name in names}
     assert {name: parts for name, parts in changes.items() if parts} == {
         # These pass on or iterate a dict that has the order of a set.
         "program_set": ["order of value INDEX"],
@@ -323,7 +323,7 @@ def test_changed_value_changes_the_fingerprint(name, tmp_path):
         for value in (2, 3)
     )
 
-    assert list_changed_parts(first["get_fingerprint"](), second["get_fingerprint"]())
+    assert list_changed_components(first["get_fingerprint"](), second["get_fingerprint"]())
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
@@ -334,10 +334,10 @@ def test_call_of_the_stage_changes_only_the_values_that_it_modifies(name, tmp_pa
 
     (stage() if isinstance(stage, type) else stage)({"n": 4})
 
-    changes = list_changed_parts(original, program["get_fingerprint"]())
+    changes = list_changed_components(original, program["get_fingerprint"]())
     assert changes == [f"value {name}" for name in expected_names]
     fingerprint = program["get_fingerprint"](volatile_values=expected_names)
-    assert list_changed_parts(original, fingerprint) == []
+    assert list_changed_components(original, fingerprint) == []
 
 
 @pytest.mark.parametrize("is_imported", [False, True], ids=["script", "module"])
@@ -352,7 +352,7 @@ def test_take_does_not_change_the_fingerprint(name, is_imported, tmp_path, write
     for _ in range(2):
         program["rows"].take(1)
 
-    assert list_changed_parts(original, program["get_fingerprint"]()) == []
+    assert list_changed_components(original, program["get_fingerprint"]()) == []
 
 
 @pytest.mark.parametrize("value", [2, 30], ids=["moved", "changed"])
@@ -422,8 +422,8 @@ def test_start_time_matches_another_start_time_but_no_constant(get_time):
     def build(start):
         return get_fingerprint(hr.from_items([1]).map(lambda row: {"x": start}))
 
-    assert list_changed_parts(build(get_time()), build(get_time())) == []
-    assert list_changed_parts(build(get_time()), build(-1)) == ["value start"]
+    assert list_changed_components(build(get_time()), build(get_time())) == []
+    assert list_changed_components(build(get_time()), build(-1)) == ["value start"]
 
 
 def test_changed_function_is_named():
@@ -438,7 +438,7 @@ def test_changed_function_is_named():
     def resize(row):
         return {}
 
-    assert list_changed_parts(first, build(resize)) == ["code of resize"]
+    assert list_changed_components(first, build(resize)) == ["code of resize"]
 
 
 def test_concurrent_threads_compute_the_same_fingerprint(tmp_path):
@@ -458,8 +458,8 @@ def test_part_names_say_what_differs():
 
         return get_fingerprint(hr.from_items([1]).map(stage, fn_kwargs={"label": label}))
 
-    assert list_changed_parts(build(1, "a"), build(2, "a")) == ["value threshold"]
-    assert list_changed_parts(build(1, "a"), build(1, "b")) == ["argument label"]
+    assert list_changed_components(build(1, "a"), build(2, "a")) == ["value threshold"]
+    assert list_changed_components(build(1, "a"), build(1, "b")) == ["argument label"]
 
 
 @pytest.fixture
@@ -486,7 +486,7 @@ def test_only_the_used_members_of_a_local_module_matter(write_module):
     expected_fingerprint = build(source)
 
     assert build(f"{source}def unused(): pass") == expected_fingerprint
-    assert list_changed_parts(build(source.replace("2", "30")), expected_fingerprint) == [
+    assert list_changed_components(build(source.replace("2", "30")), expected_fingerprint) == [
         "value SCALE"
     ]
 
@@ -579,12 +579,12 @@ def test_built_in_stage_counts_by_the_options_that_are_not_at_their_default():
     assert expected_fingerprint.keys() == {"kind", "code", "option fps", "option size"}
     assert get_fingerprint(clips.decode_video(2.0, [8, 8], crop=None)) == expected_fingerprint
     changed_fingerprint = get_fingerprint(clips.decode_video(2, (8, 8), crop="center"))
-    assert list_changed_parts(changed_fingerprint, expected_fingerprint) == ["option crop"]
+    assert list_changed_components(changed_fingerprint, expected_fingerprint) == ["option crop"]
 
 
 def test_fingerprint_without_the_names_of_functions_is_comparable():
-    assert list_changed_parts({"code": "1"}, {"code": "1", "code of resize": "3"}) == []
-    assert list_changed_parts({"code": "1"}, {"code": "2", "code of resize": "3"}) == ["code"]
+    assert list_changed_components({"code": "1"}, {"code": "1", "code of resize": "3"}) == []
+    assert list_changed_components({"code": "1"}, {"code": "2", "code of resize": "3"}) == ["code"]
 
 
 def test_digests_that_tables_store_never_change():

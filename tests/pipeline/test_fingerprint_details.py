@@ -12,7 +12,7 @@ import pytest
 
 import headrace as hr
 from headrace.pipeline.process_values import is_process_value
-from headrace.protocol.fingerprint_parts import list_changed_parts
+from headrace.protocol.fingerprint_components import list_changed_components
 from headrace.protocol.messages.job import compute_name_checksum
 from headrace.table.commit.pipelines import PipelineFingerprint, select_revision
 
@@ -65,7 +65,7 @@ def test_only_the_settings_that_a_stage_reads_from_a_module_count(settings, form
     settings.OTHER = settings.args.limit = 2
     assert get_fingerprint(stage, **options) == original
     settings.SCALE = settings.args.scale = 2
-    assert list_changed_parts(original, get_fingerprint(stage, **options))
+    assert list_changed_components(original, get_fingerprint(stage, **options))
 
 
 def test_setting_of_a_function_with_a_computed_name_counts(settings):
@@ -73,7 +73,7 @@ def test_setting_of_a_function_with_a_computed_name_counts(settings):
 
     settings.SCALE = 2
 
-    assert list_changed_parts(original, get_fingerprint(settings.call_function))
+    assert list_changed_components(original, get_fingerprint(settings.call_function))
 
 
 class Classifier:
@@ -87,7 +87,7 @@ class Classifier:
 def test_order_of_an_argument_counts_unless_the_stage_only_looks_up_keys():
     def list_changes(stage, option):
         arguments = ([dict.fromkeys(keys, 1)] for keys in ("ab", "ba"))
-        return list_changed_parts(*(get_fingerprint(stage, **{option: a}) for a in arguments))
+        return list_changed_components(*(get_fingerprint(stage, **{option: a}) for a in arguments))
 
     assert list_changes(Classifier, "fn_constructor_args") == ["order of argument classes"]
     assert list_changes(lambda row, table: row in table and table[row], "fn_args") == []
@@ -101,7 +101,7 @@ def test_member_of_an_enum_of_a_library_counts(monkeypatch):
     monkeypatch.setattr(enum, "Weights", weights, raising=False)
     first, second = (get_fingerprint(lambda row, _: row, fn_args=[item]) for item in weights)
 
-    assert list_changed_parts(first, second)
+    assert list_changed_components(first, second)
 
 
 def test_layers_of_a_torch_model_count():
@@ -124,7 +124,7 @@ def test_layers_of_a_torch_model_count():
 
     assert build(nn.ReLU()) == fingerprints[0]
     assert len({item["state of value model"] for item in fingerprints}) == len(fingerprints)
-    assert list_changed_parts(*fingerprints[:2]) == ["value model"]
+    assert list_changed_components(*fingerprints[:2]) == ["value model"]
 
 
 def test_table_without_the_details_accepts_its_pipeline_and_returns_to_its_revision():
@@ -158,17 +158,17 @@ def test_start_time_as_text_matches_any_start_time_but_no_constant(format_time):
 
     now, earlier_run = datetime.datetime.now(), build(time.time())
 
-    assert list_changed_parts(earlier_run, build(format_time(now))) == []
+    assert list_changed_components(earlier_run, build(format_time(now))) == []
     last_week = format_time(now - datetime.timedelta(days=7))
-    assert list_changed_parts(earlier_run, build(last_week)) == ["value text"]
+    assert list_changed_components(earlier_run, build(last_week)) == ["value text"]
 
 
 def test_start_time_among_other_arguments_is_ignored():
     def build(scale):
         return get_fingerprint(lambda row, *_: row, fn_args=[datetime.datetime.now(), scale])
 
-    assert list_changed_parts(build(-1), build(-1)) == []
-    assert list_changed_parts(build(-1), build(-2)) == ["argument args[1]"]
+    assert list_changed_components(build(-1), build(-1)) == []
+    assert list_changed_components(build(-1), build(-2)) == ["argument args[1]"]
 
 
 def test_singledispatch_function_of_a_script_is_sent():
@@ -189,13 +189,13 @@ def test_value_that_differs_with_each_import_counts(settings, tmp_path):
 
     first, second = (importlib.reload(settings) and get_fingerprint(import_variable) for _ in "ab")
 
-    assert list_changed_parts(first, second) == ["value SCALE"]
+    assert list_changed_components(first, second) == ["value SCALE"]
 
 
 def test_columns_that_bound_a_segment_count_as_named():
     rows = hr.from_items([{"data": b""}]).decode_video(start_column="begin", end_column="finish")
 
-    checksums = rows.write_delta("table").build_job_spec().name_checksums
+    checksums = rows.write_delta("table").build_job_spec().tables[0].name_checksums
 
     assert {compute_name_checksum("begin"), compute_name_checksum("finish")} <= set(checksums)
 

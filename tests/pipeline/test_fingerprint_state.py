@@ -10,7 +10,7 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.protocol.fingerprint_parts import hide_keys, list_changed_parts
+from headrace.protocol.fingerprint_components import hide_keys, list_changed_components
 
 IMPORTS = "import argparse, configparser, dataclasses, functools, json, random, types, typing\n"
 IMPORTS += "import numpy as np\noptions = {}\n"
@@ -167,8 +167,8 @@ def test_changed_state_is_named(tmp_path, name):
 
     first, equal, second = (compute_program_parts(tmp_path, source, v) for v in (-2, -2, -3))
 
-    assert list_changed_parts(first, equal) == []
-    assert expected_part in list_changed_parts(first, second)
+    assert list_changed_components(first, equal) == []
+    assert expected_part in list_changed_components(first, second)
 
 
 @pytest.mark.parametrize(
@@ -181,7 +181,7 @@ def test_volatile_value_may_differ_from_the_stored_one(tmp_path, name):
     stored = compute_program_parts(tmp_path, source, -2)
     first, second = (compute_program_parts(tmp_path, source, v, names) for v in (-3, -4))
 
-    assert list_changed_parts(stored, first) == list_changed_parts(first, second) == []
+    assert list_changed_components(stored, first) == list_changed_components(first, second) == []
 
 
 def test_key_that_the_code_does_not_spell_is_in_no_part():
@@ -200,8 +200,8 @@ def test_volatile_name_omits_no_other_value():
 
     first = build_parts("a", -1, "")
 
-    assert list_changed_parts(first, build_parts("b", -2, "")) == ["value run_id_length"]
-    assert list_changed_parts(first, build_parts("b", -1, "x")) == ["argument suffix"]
+    assert list_changed_components(first, build_parts("b", -2, "")) == ["value run_id_length"]
+    assert list_changed_components(first, build_parts("b", -1, "x")) == ["argument suffix"]
 
 
 @pytest.mark.parametrize(
@@ -230,8 +230,8 @@ def test_volatile_member_omits_no_other_member(tmp_path, definition):
 
     stored = build_parts("a", -1, [])
 
-    assert list_changed_parts(stored, build_parts("b", -1, ["run_id"])) == []
-    changes = list_changed_parts(stored, build_parts("c", -2, ["run_id"]))
+    assert list_changed_components(stored, build_parts("b", -1, ["run_id"])) == []
+    changes = list_changed_components(stored, build_parts("c", -2, ["run_id"]))
     assert changes
     assert all("scale" in part or hide_keys("['scale']", ()) in part for part in changes)
 
@@ -248,8 +248,8 @@ def test_object_without_readable_state_counts_by_the_source_of_its_module(write_
         write_module("local_format", source)
         return compute_parts(importlib.import_module("local_format").stage)
 
-    assert list_changed_parts(build_parts("<I"), build_parts("<I")) == []
-    assert list_changed_parts(build_parts("<I"), build_parts("<Q")) == ["value HEADER"]
+    assert list_changed_components(build_parts("<I"), build_parts("<I")) == []
+    assert list_changed_components(build_parts("<I"), build_parts("<Q")) == ["value HEADER"]
 
 
 def import_model(row):
@@ -272,8 +272,8 @@ def test_setting_counts_behind_a_module_that_only_the_stage_imports(write_module
 
     module.SCALE = -2
 
-    assert list_changed_parts(imported, compute_parts(stage)) == ["value SCALE"]
-    assert list_changed_parts(unimported, compute_parts(stage)) == ["value SCALE"]
+    assert list_changed_components(imported, compute_parts(stage)) == ["value SCALE"]
+    assert list_changed_components(unimported, compute_parts(stage)) == ["value SCALE"]
 
 
 def test_modules_that_import_each_other_have_a_fingerprint(write_module):
@@ -289,7 +289,7 @@ def test_modules_that_import_each_other_have_a_fingerprint(write_module):
 
     module.SCALE = -2
 
-    assert list_changed_parts(original, compute_parts(stage)) == ["value SCALE"]
+    assert list_changed_components(original, compute_parts(stage)) == ["value SCALE"]
 
 
 def test_module_that_take_imports_and_fills_changes_nothing_until_the_script_does(write_module):
@@ -301,9 +301,9 @@ def test_module_that_take_imports_and_fills_changes_nothing_until_the_script_doe
 
     hr.from_items([1]).map(import_model).map(lambda row: row).take(1)
 
-    assert list_changed_parts(original, compute_parts(import_model)) == []
+    assert list_changed_components(original, compute_parts(import_model)) == []
     sys.modules["local_model"].MODEL = {"y": 2}
-    assert list_changed_parts(original, compute_parts(import_model)) == ["value MODEL"]
+    assert list_changed_components(original, compute_parts(import_model)) == ["value MODEL"]
 
 
 def test_named_paths_come_from_the_code_the_values_and_the_imported_modules(write_module):
@@ -328,8 +328,8 @@ def test_lambda_inside_another_counts_without_the_outer_one(tmp_path):
         for value, result in [(2, "1"), (3, "1"), (4, "2")]
     )
 
-    assert list_changed_parts(first, second) == []
-    assert list_changed_parts(first, third) == ["code"]
+    assert list_changed_components(first, second) == []
+    assert list_changed_components(first, third) == ["code"]
 
 
 def test_import_has_one_digest_in_every_version_of_python():
@@ -353,7 +353,7 @@ def test_path_from_the_file_of_an_imported_module_moves_with_the_checkout(tmp_pa
         finally:
             del sys.modules["local_paths"]
 
-    assert list_changed_parts(build_parts(tmp_path / "a"), build_parts(tmp_path / "b")) == []
+    assert list_changed_components(build_parts(tmp_path / "a"), build_parts(tmp_path / "b")) == []
 
 
 @pytest.mark.slow

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from headrace.errors import TableError
-from headrace.protocol.fingerprint_parts import list_changed_parts
+from headrace.protocol.fingerprint_components import list_changed_components
 from headrace.table.commit.pipelines import PipelineFingerprint
 from tests.pipeline.test_fingerprint import write_program
 from tests.support.table_jobs import commit_positions, start_job
@@ -26,13 +26,13 @@ def compute_parts(directory, name, value, **options):
 def test_released_digests_match_the_unchanged_program(tmp_path, name):
     if name in ("enum", "member_order") and sys.version_info < (3, 11, 7):
         pytest.skip("that release also computed other digests for this version's enum classes")
-    assert list_changed_parts(RELEASED_PARTS[name], compute_parts(tmp_path, name, 2)) == []
+    assert list_changed_components(RELEASED_PARTS[name], compute_parts(tmp_path, name, 2)) == []
 
 
 def test_released_digests_refuse_another_value_unless_it_is_volatile(tmp_path):
     def list_changes(**options):
         parts = compute_parts(tmp_path, "global", 3, **options)
-        return list_changed_parts(RELEASED_PARTS["global"], parts)
+        return list_changed_components(RELEASED_PARTS["global"], parts)
 
     assert list_changes() == ["value SCALE"]
     assert list_changes(volatile_values=["SCALE"]) == []

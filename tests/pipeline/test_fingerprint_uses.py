@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from headrace.protocol.fingerprint_parts import list_changed_parts
+from headrace.protocol.fingerprint_components import list_changed_components
 from headrace.table.commit.pipelines import build_refusal
 from tests.pipeline.test_fingerprint_details import get_fingerprint
 
@@ -19,7 +19,7 @@ def list_changes(tmp_path, monkeypatch):
         for value in values:
             setattr(module, name, value)
             fingerprints.append(get_fingerprint(module.run_stage))
-        return list_changed_parts(*fingerprints)
+        return list_changed_components(*fingerprints)
 
     yield list_changed_module_parts
     del sys.modules["local_stages"]

@@ -119,6 +119,23 @@ async def test_truncated_payload_is_released_and_not_delivered(socket_pair):
     handler.buffers[connection].clear()  # Raises BufferError while a view exists.
 
 
+@pytest.mark.parametrize("message_count", [0, 1, 100])
+@run_on_uvloop
+async def test_reset_that_follows_unread_messages_closes_the_connection(message_count):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        remote = socket.create_connection(server.getsockname())
+        local = server.accept()[0]
+    local.sendall(framing.KEEPALIVE_FRAME)
+    remote.recv(1, socket.MSG_PEEK)
+    remote.sendall(framing.encode_frame("a") * message_count)
+    remote.close()  # It has unread data, so the kernel sends a reset.
+    handler = RecordingHandler()
+
+    await adopt_socket(local, str, handler)
+
+    assert await handler.collect_events(message_count + 1) == ["a"] * message_count + [None]
+
+
 @run_on_uvloop
 async def test_handler_can_refuse_a_payload(socket_pair):
     class RefusingHandler(RecordingHandler):
@@ -167,7 +184,7 @@ async def test_connection_that_tolerates_partitions_is_dropped_later(socket_pair
     monkeypatch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.01)
     handler = RecordingHandler()
     connection = Connection(socket_pair[0], str, handler, use_keepalive=True)
-    connection.tolerate_partitions()
+    connection.tolerate_network_partitions()
 
     assert await handler.collect_events(1) == [None]
     assert connection.is_silent

@@ -11,7 +11,7 @@ from pyroaring import BitMap
 from headrace.errors import ConfigurationError, ProtocolError
 from headrace.protocol.codec import decode_message, encode_message
 from headrace.protocol.messages import control
-from headrace.protocol.messages.job import InputRecord, JobSpec, StageSpec, WorkerSpec
+from headrace.protocol.messages.job import InputRecord, JobSpec, StageSpec, TableSpec, WorkerSpec
 from headrace.protocol.messages.requests import GetJob, Request, SubmitJob
 from headrace.protocol.messages.source import ManifestSource
 from headrace.protocol.messages.status import LogRecord
@@ -33,7 +33,10 @@ def build_sample_messages():
         control.ReturnInputs("run", BitMap(range(0, 20_000, 3))),
         control.ResolveBundle("run", "bundle", BitMap()),
         control.GrantLease("run", [InputRecord(3, "é", "/clip", b"row")]),
-        SubmitJob("job", JobSpec(source=ManifestSource(["/m"]), stages=stages, table_uri="/t")),
+        SubmitJob(
+            "job",
+            JobSpec(source=ManifestSource(["/m"]), stages=stages, tables=[TableSpec(uri="/t")]),
+        ),
         GetJob("job", 0.5, 7),
     ]
 

@@ -6,7 +6,7 @@ import pickle
 import pytest
 
 from headrace.protocol.messages.control import StartRun
-from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.job import StageSpec, TableTarget
 from headrace.protocol.transport.framing import FrameParser, encode_frame
 from headrace.protocol.transport.start_encoder import (
     CHUNK_BYTES,
@@ -20,7 +20,9 @@ from headrace.units import MIB
 def build_messages(code, worker_count):
     stages = [StageSpec(name="embed", kind="map", factory=code)]
     return [
-        StartRun("run", stages, code if index % 2 else b"", "/out", 1, None, index / 2, "job")
+        StartRun(
+            "run", stages, code if index % 2 else b"", [TableTarget("/out", 1)], index / 2, "job"
+        )
         for index in range(worker_count)
     ]
 

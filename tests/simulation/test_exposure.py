@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from headrace.coordinator.scheduling.speculation import Speculator
 from headrace.protocol.status_cell import IDLE
 from headrace.units import MIB
 from simulation.churn.scenario import ChurnScenario, ChurnWorkload
@@ -71,7 +72,10 @@ def test_last_long_input_feeds_the_models_of_all_workers():
     assert cluster.clock.now_s < 5 + 1.2 * 240 / 4
 
 
-def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input():
+@pytest.mark.parametrize("may_copy", [False, True])
+def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input(monkeypatch, may_copy):
+    if not may_copy:
+        monkeypatch.setattr(Speculator, "plan_copies", lambda *_: ([], set()))
     lines = []
     cluster = start_cluster(2, [100], lines.append)
     advance_time(cluster, 20)
@@ -92,7 +96,7 @@ def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input():
     run_until(cluster, lambda: cluster.has_succeeded)
 
     assert not any("LinkLost" in line or "lost_worker_id='" in line for line in lines)
-    assert measure_model_time(cluster) < 110  # The idle peer has started a copy.
+    assert 100 <= measure_model_time(cluster) <= (109 if may_copy else 100)
 
 
 @pytest.mark.parametrize(("timeout_s", "expected_count"), [(60, 1), (30, 0), (0, 0)])

@@ -43,7 +43,7 @@ def remove_disjointness_check(monkeypatch):
 
     def accept_bundle(self, worker_id, report, time_s):
         if not self.commits.is_pending(report.bundle.bundle_id):
-            self.leases.outstanding |= report.bundle.positions
+            self.outstanding.update(report.bundle.positions)
         handle_bundle(self, worker_id, report, time_s)
 
     monkeypatch.setattr(OutcomeArbiter, "handle_bundle", accept_bundle)

@@ -1,4 +1,5 @@
 import datetime
+import gc
 import gzip
 import re
 import uuid
@@ -171,3 +172,19 @@ def test_column_resolution_agrees_with_join_uri(base_uri, paths):
 def test_string_view_column_supports_scattered_reads(tmp_path):
     rows = read_parquet_manifest(tmp_path, {"uri": pa.array(["/a", "/a", "/b"], pa.string_view())})
     assert [row["uri"] for row in rows] == ["/a", "/b"]
+
+
+def test_text_manifest_leaves_no_reference_cycles(tmp_path):
+    """A job with `watch_s` reads it at each poll, and the coordinator rarely collects garbage."""
+    read_text_manifest(tmp_path, "inputs.csv", CLEAN_CSV)
+    gc.collect()
+    gc.set_debug(gc.DEBUG_SAVEALL)
+    try:
+        read_text_manifest(tmp_path, "inputs.csv", CLEAN_CSV)
+        gc.collect()
+        modules = {type(item).__module__ for item in gc.garbage}
+    finally:
+        gc.set_debug(0)
+        gc.garbage.clear()
+
+    assert not modules & {"headrace.sources.delimited", "headrace.sources.columns"}

@@ -9,9 +9,9 @@ from pyroaring import BitMap
 
 from headrace import key_runs
 from headrace.errors import ManifestError
+from headrace.sources.fragments import build_spooled_fragment
 from headrace.sources.growth import ManifestAppender
 from headrace.sources.manifest import Manifest
-from headrace.sources.parts import build_spooled_part
 from headrace.sources.spool import Spool
 
 
@@ -22,7 +22,7 @@ def build_batch(input_ids, uri="/a"):
 @pytest.fixture
 def manifest(tmp_path):
     spool = Spool(tmp_path)
-    part = build_spooled_part("the rows", [build_batch("ab")], "input_id", spool)
+    part = build_spooled_fragment("the rows", [build_batch("ab")], "input_id", spool)
     with closing(Manifest([part], spool, growing_source=object())) as manifest:
         yield manifest
 

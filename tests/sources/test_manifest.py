@@ -33,7 +33,7 @@ def write_overwritable_manifest(path):
 
 
 def test_random_reads_are_correct_during_an_audit(tmp_path, monkeypatch):
-    monkeypatch.setattr("headrace.sources.parts.MAX_BLOCK_ROW_COUNT", 16)
+    monkeypatch.setattr("headrace.sources.fragments.MAX_BLOCK_ROW_COUNT", 16)
     monkeypatch.setattr("headrace.sources.manifest.MAX_CACHED_BLOCK_COUNT", 3)
     for index, (start, stop) in enumerate([(0, 300), (300, 300), (300, 301), (301, 1000)]):
         path = tmp_path / f"{index}.parquet"

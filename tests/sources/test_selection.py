@@ -136,7 +136,7 @@ def test_fingerprint_changes_with_the_positions_or_versions(tmp_path):
     "text_type", [pa.string(), pa.string_view(), pa.dictionary("int8", "utf8")]
 )
 def test_filtered_manifest_has_random_access_in_a_copy(tmp_path, monkeypatch, text_type):
-    monkeypatch.setattr("headrace.sources.parts.MAX_BLOCK_ROW_COUNT", 7)
+    monkeypatch.setattr("headrace.sources.fragments.MAX_BLOCK_ROW_COUNT", 7)
     labels = pa.array(["ab"[index % 3 == 0 and not 20 < index < 70] for index in range(100)])
     table = pa.table({"id": range(100), "label": labels.cast(text_type)})
     pq.write_table(table, tmp_path / "a.parquet", row_group_size=30)
@@ -167,7 +167,7 @@ def test_partition_columns_are_selected_like_others(tmp_path, kind, columns):
 
 
 def test_json_keys_get_one_type_for_the_whole_file(tmp_path, monkeypatch):
-    monkeypatch.setattr("headrace.sources.parts.MAX_BLOCK_ROW_COUNT", 1)
+    monkeypatch.setattr("headrace.sources.fragments.MAX_BLOCK_ROW_COUNT", 1)
     values = [{}, {"meta": {"fps": 30}, "name": "ab"}, {"meta": {"fps": 23.9}, "name": "ab"}]
     rows = [{"id": index, **item} for index, item in enumerate(values)]
     expression = (pc.field("meta", "fps") > 24) & pc.match_substring(pc.field("name"), "b")

@@ -9,7 +9,7 @@ import headrace as hr
 from headrace.cli.tables import audit_table
 from headrace.coordinator.runtime import run_storage
 from headrace.errors import ConfigurationError, ManifestError
-from headrace.sources.manifest import open_manifest
+from headrace.sources.manifest import open_manifest, open_manifests
 from tests.support.http_server import LoopbackServer
 from tests.support.measured_cluster import open_dataset
 from tests.support.shards import build_shard
@@ -162,13 +162,14 @@ def store_fixed_manifest(pipeline, monkeypatch):
     """Earlier releases indexed all shards first, and stored the fingerprint of that manifest."""
     monkeypatch.setattr(
         run_storage,
-        "open_manifest",
-        lambda *arguments, may_grow, **options: open_manifest(*arguments, **options),
+        "open_manifests",
+        lambda *arguments, may_grow, **options: open_manifests(*arguments, **options),
     )
     storage = run_storage.RunStorage("released", pipeline.build_job_spec(), threading.Event())
     with closing(storage):
-        storage.load_snapshot()
-        storage.finish_run()
+        table = storage.open_table(0)
+        table.load_snapshot()
+        table.finish_run()
 
 
 @pytest.mark.slow

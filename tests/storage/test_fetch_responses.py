@@ -243,5 +243,5 @@ def test_lasting_outage_is_logged(monkeypatch, caplog):
         for arguments in zip(["brief", "lasting"], itertools.count(1)):
             retry_while_unavailable(lambda arguments=arguments: read_object(*arguments))
 
-    expected_message = f"{failures.OUTAGE_NOTICE}: cannot read https://host/lasting"
+    expected_message = f"{failures.OUTAGE_NOTICE}: cannot read https://host/lasting?[redacted]"
     assert [message for message in caplog.messages if "//host/" in message] == [expected_message]

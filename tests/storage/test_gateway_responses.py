@@ -156,10 +156,10 @@ def test_file_is_read_from_partial_ranges(start_http_server):
     content, request_counts = os.urandom(300_000), Counter()
 
     def handle_request(request):
-        if not (match := re.fullmatch(r"bytes=(\d+)-", request.headers.get("Range", ""))):
+        if not (match := re.fullmatch(r"bytes=(\d+)-(\d*)", request.headers.get("Range", ""))):
             return request.send_body(content)
         request_counts[start := int(match[1])] += 1
-        stop = min(start + 10_000, len(content))
+        stop = min(start + 10_000, int(match[2] or len(content)) + 1, len(content))
         headers = {"Content-Range": f"bytes {start}-{stop - 1}/{len(content)}"}
         request.send_body(content[start:stop], 206 if request_counts[start] == 1 else 400, headers)
 
@@ -373,11 +373,11 @@ def test_small_read_after_a_seek_requests_only_its_range(start_http_server, supp
         request.send_body(content[first : last + 1], 206, headers)
 
     with open_object(f"{start_http_server(handle_request)}/key") as file:
-        for offset in [1000, 200_000]:
+        for offset in [100_000, 200_000]:
             assert read_without_readahead(file, offset, 100) == content[offset : offset + 100]
 
-    expected_headers = [None, "bytes=1000-1099", "bytes=200000-200099"]
-    assert range_headers == expected_headers[: 2 + supports_ranges]
+    expected_headers = ["bytes=0-65535", "bytes=100000-100099", "bytes=200000-200099"]
+    assert range_headers == expected_headers[: 3 if supports_ranges else 1]
 
 
 def test_start_of_the_client_does_not_time_out_the_first_object(serve_objects, monkeypatch):

@@ -25,9 +25,10 @@ def send_range(request):
     if "Range" not in request.headers:
         request.send_body(DATA)
         return
-    offset = int(request.headers["Range"].removeprefix("bytes=").rstrip("-"))
-    content_range = f"bytes {offset}-{len(DATA) - 1}/{len(DATA)}"
-    request.send_body(DATA[offset:], 206, {"Content-Range": content_range})
+    first, last = request.headers["Range"].removeprefix("bytes=").split("-")
+    body = DATA[int(first) : int(last or len(DATA)) + 1]
+    content_range = f"bytes {first}-{int(first) + len(body) - 1}/{len(DATA)}"
+    request.send_body(body, 206, {"Content-Range": content_range})
 
 
 @pytest.mark.parametrize("handler", [send_range, lambda request: request.send_body(DATA)])

@@ -17,7 +17,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from headrace.errors import StorageError
-from headrace.storage.backends import http
 from headrace.storage.backends.origins import find_proxy_url, parse_origin
 from headrace.storage.backends.redirects import BlockedRedirectError, build_proxy_options
 from headrace.storage.failures import StoreAccessError, StoreUnavailableError
@@ -37,7 +36,6 @@ def environment(monkeypatch):
         monkeypatch.setenv(name, os.urandom(8).hex())  # Equal options would share their clients.
     monkeypatch.setenv("AWS_SESSION_TOKEN", SECRET)
     monkeypatch.setenv("AZURE_STORAGE_SAS_TOKEN", f"sv=2019-12-12&sig={SECRET}")
-    monkeypatch.setattr(http, "_get_opener", http._get_opener.__wrapped__)
 
 
 @pytest.fixture

@@ -31,7 +31,10 @@ URLS = {
 @pytest.mark.parametrize(("url", "expected_url"), URLS.items())
 def test_url_with_raw_characters_loses_its_credentials(url, expected_url):
     assert redact_uri(url) == expected_url
-    assert redact_text(f"cannot open {url!r}: 404") == f"cannot open {expected_url!r}: 404"
+    marked_url = expected_url + "?[redacted]" * ("sig=" in url)
+    expected_text = f"cannot open {marked_url!r}: 404"
+    assert redact_text(f"cannot open {url!r}: 404") == expected_text
+    assert redact_text(expected_text) == expected_text
     assert "SECRET" not in redact_input_id(url)
 
 
@@ -130,4 +133,5 @@ def test_stderr_of_a_subprocess_is_redacted_before_truncation(line_count, conver
     stderr = f"http://host/a?token={'T' * 3000}&sig=SECRET: invalid data\n" * line_count
     error = subprocess.CalledProcessError(1, "ffmpeg", stderr=convert_text(stderr))
 
-    assert set(read_subprocess_stderr(error, "").splitlines()) == {"http://host/a: invalid data"}
+    lines = read_subprocess_stderr(error, "").splitlines()
+    assert set(lines) == {"http://host/a?[redacted]: invalid data"}

@@ -46,9 +46,9 @@ def test_join_uri(base, relative, expected):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("GET https://host/a?sig=x&y=z: 403", "GET https://host/a: 403"),
-        ("open('http://u:p@ss@host/a b?sig=x')", "open('http://host/a b')"),
-        ("http://a/?x=1 and http://u@b/?y=2", "http://a/ and http://b/"),
+        ("GET https://host/a?sig=x&y=z: 403", "GET https://host/a?[redacted]: 403"),
+        ("open('http://u:p@ss@host/a b?sig=x')", "open('http://host/a b?[redacted]')"),
+        ("http://a/?x=1 and http://u@b/?y=2", "http://a/?[redacted] and http://b/?[redacted]"),
         ("is user@host valid?", "is user@host valid?"),
         ("token=cluster-secret", "token=[redacted]"),
     ],

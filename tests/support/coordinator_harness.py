@@ -11,7 +11,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.protocol.messages import control
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.failure import FailedInput, Failure
-from headrace.protocol.messages.job import JobSpec, StageSpec, WorkerSpec
+from headrace.protocol.messages.job import JobSpec, StageSpec, TableSpec, WorkerSpec
 from headrace.protocol.messages.outcome import Bundle, pack_input_ids
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from headrace.protocol.messages.requests import SubmitJob
@@ -26,8 +26,11 @@ STAGES = [
 ]
 
 
-def build_job_spec(**options):
-    defaults = {"source": FileSource("/clips"), "stages": STAGES, "table_uri": "/table"}
+def build_job_spec(table_uri="/table", **options):
+    """`options` are fields of the job or of its table."""
+    table_options = {key: options.pop(key) for key in TableSpec.__struct_fields__ if key in options}
+    tables = [TableSpec(uri=table_uri, **table_options)]
+    defaults = {"source": FileSource("/clips"), "stages": STAGES, "tables": tables}
     return JobSpec(**defaults | options)
 
 
@@ -253,7 +256,7 @@ class CoordinatorHarness:
             case commands.DeleteJob(sequence_number):
                 del self.records[sequence_number]
             case commands.OpenRun(job_id):
-                return events.RunOpened(self.time_s, job_id, self._build_snapshot(job_id))
+                return events.RunOpened(self.time_s, job_id, [self._build_snapshot(job_id)])
             case commands.Commit(job_id):
                 self.table.apply_commit(command)
                 return events.CommitFinished(self.time_s, job_id, command.errors)

@@ -100,20 +100,22 @@ class FaultCluster:
         """Make every `stride`-th input invalid. Call it before the job is submitted."""
         self.row_counts[::stride] = [None] * len(self.row_counts[::stride])
 
-    def build_pipeline(self, *, uri_template=None, fetch_mode="bytes", **write_options):
+    def build_source(self, *, uri_template=None, fetch_mode="bytes"):
         """Write the inputs: one shard if `fetch_mode` is "tar", or else objects and a manifest.
 
         `uri_template` formats an object's name as its URI.
         """
-        root = self._s3_uri or _MOUNT_ROOT
-        uri_template = uri_template or root + "/inputs/{}"
+        uri_template = uri_template or (self._s3_uri or _MOUNT_ROOT) + "/inputs/{}"
         if fetch_mode == "tar":
-            source = hr.read_webdataset(uri_template.format(self._write_shard().name))
-        else:
-            manifest_path = self._write_manifest(uri_template)
-            source = hr.read_manifest(manifest_path, id_column="id").fetch(fetch_mode)
+            return hr.read_webdataset(uri_template.format(self._write_shard().name))
+        manifest_path = self._write_manifest(uri_template)
+        return hr.read_manifest(manifest_path, id_column="id").fetch(fetch_mode)
+
+    def build_pipeline(self, *, uri_template=None, fetch_mode="bytes", **write_options):
+        root = self._s3_uri or _MOUNT_ROOT
         return (
-            source.flat_map(decode, timeout_s=20)
+            self.build_source(uri_template=uri_template, fetch_mode=fetch_mode)
+            .flat_map(decode, timeout_s=20)
             .map_batches(Embedder, name="embed", resources={"model": 1})
             .write_delta(f"{root}/output/table", **write_options)
         )

@@ -35,6 +35,18 @@ def build_noise(frame_count, height=48, width=64):
     return list(np.random.default_rng(0).integers(0, 256, (frame_count, height, width, 3), "uint8"))
 
 
+def make_encoder_deterministic(stream):
+    """Make the output independent of the core count, and of what the heap contains."""
+    stream.cctx.thread_count = 1
+    if stream.cctx.name == "libx264":
+        # The AVX-512 code of its rate control reads uninitialized memory.
+        stream.cctx.options = {**stream.cctx.options, "x264opts": "cpu-independent=1"}
+    elif stream.cctx.name == "libx265":
+        # So does its search for the weights of a prediction.
+        parameters = f"{stream.cctx.options.get('x265-params', 'log-level=none')}:weightp=0"
+        stream.cctx.options = {**stream.cctx.options, "x265-params": parameters}
+
+
 def encode_video(
     pictures,
     *,
@@ -55,13 +67,13 @@ def encode_video(
         stream = container.add_stream(codec, rate=25)
         stream.cctx.height, stream.cctx.width, _ = pictures[0].shape
         stream.cctx.pix_fmt = pixel_format
-        stream.cctx.thread_count = 1
         if codec == "libx265":
             stream.cctx.options = {"x265-params": "log-level=none:pools=none:frame-threads=1"}
         for name, value in (codec_attributes or {}).items():
             setattr(stream.cctx, name, value)
         if configure_stream:
             configure_stream(stream)
+        make_encoder_deterministic(stream)
         if audio_s:
             _add_audio(container, build_tone(audio_s, 48000), 48000, "aac")
         for index, picture in enumerate(pictures):

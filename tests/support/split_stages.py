@@ -1,9 +1,12 @@
 """Stages for the tests of split inputs."""
 
+import time
+
 import numpy as np
 
 from headrace.batch.splits import RowSplit, SplitMismatchError
 from headrace.media.video import VideoDecoder
+from tests.support.service_value import ServiceValue
 
 
 def count_up(row):
@@ -43,3 +46,30 @@ class RangeDecoder(VideoDecoder):
 
         unit_count = row["stop"] - row["start"]
         return RowSplit([5.0] * unit_count, [1] * unit_count, build_part)
+
+
+class SlowStartDecoder(RangeDecoder):
+    """The part at index 0 takes a second per row, so that all other executors run out of rows."""
+
+    def __call__(self, row):
+        for index in range(row["start"], row["stop"]):
+            time.sleep(row["start"] == 0)
+            yield {"index": index, "part_start": row["start"], "part_stop": row["stop"]}
+
+    def plan_split(self, row):
+        split = super().plan_split(row)
+        return split._replace(costs_s=[0.2] * len(split.costs_s), can_stop_early=True)
+
+
+class GatedDecoder(VideoDecoder):
+    """It sleeps for each row, and yields no frame from the node's `frame_limit` on."""
+
+    def __call__(self, row):
+        for output in super().__call__(row):
+            while output["frame_index"] >= int(ServiceValue("frame_limit").read_text()):
+                time.sleep(0.05)
+            time.sleep(float(ServiceValue("frame_delay").read_text()))
+            yield output
+
+    def plan_split(self, row):
+        return super().plan_split(row)

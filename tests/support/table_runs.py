@@ -18,10 +18,10 @@ import pytest
 from deltalake import DeltaTable
 
 from headrace.coordinator.commands import Commit
-from headrace.coordinator.commit.progress import JobProgress
+from headrace.coordinator.commit.progress import TableProgress
 from headrace.coordinator.runtime.run_storage import RunStorage
 from headrace.protocol.messages.admission import Admission
-from headrace.protocol.messages.job import JobSpec, StageSpec
+from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.outcome import DataFile
 from headrace.protocol.messages.source import ItemSource
 from headrace.table.commit.job_order import take_ticket
@@ -32,6 +32,7 @@ from headrace.table.maintenance.verification import verify_table
 from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.writing.bundles import build_bundle
 from headrace.table.writing.statistics import encode_statistics
+from tests.support.coordinator_harness import build_job_spec
 from tests.support.table_jobs import SCHEMA, build_error, read_columns, read_error_ids
 
 # With model 0, these versions give the outcomes that their names say.
@@ -62,15 +63,16 @@ class TableRun:
         rows = [pickle.dumps({})] * len(versions)
         source = ItemSource(list(versions), [""] * len(versions), rows, list(versions.values()))
         stages = [StageSpec(name="embed", kind="map", fingerprint={"code": str(model)})]
-        spec = JobSpec(source=source, stages=stages, table_uri=str(table), **options)
-        self.storage = RunStorage(job_id, spec, threading.Event(), admission=admission)
+        spec = build_job_spec(str(table), source=source, stages=stages, **options)
+        self._run_storage = RunStorage(job_id, spec, threading.Event(), admission=admission)
         try:
+            self.storage = self._run_storage.open_table(0)
             self.snapshot = self.storage.load_snapshot()
             self.storage.commit_progress()
         except BaseException:
             self.close()
             raise
-        self.pending = list(JobProgress(spec, self.snapshot, 0).initial_positions)
+        self.pending = list(TableProgress(spec, self.snapshot).remaining)
 
     def commit_inputs(self, input_count, file_count=1):
         """Commit the next inputs as one bundle, whose rows are dealt to `file_count` files."""
@@ -100,7 +102,7 @@ class TableRun:
         return self.snapshot
 
     def close(self):
-        self.storage.close()
+        self._run_storage.close()
 
     def _write_file(self, rows):
         path = build_data_path(self.snapshot.epoch)

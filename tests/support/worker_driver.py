@@ -2,7 +2,7 @@
 
 from headrace.protocol.messages import control, peer
 from headrace.protocol.messages.executor import Ready, RunTask, TaskDone
-from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.job import TableTarget, WorkerSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import MIB
@@ -29,7 +29,7 @@ class WorkerDriver:
             resources={"model": 1},
             stage_names=stage_names,
         )
-        run = control.StartRun("run", stages, b"", "/out", 1, None, 0, "job")
+        run = control.StartRun("run", stages, b"", [TableTarget("/out", 1)], 0, "job")
         self.state = WorkerState(spec, run, first_id=2000, now_s=0)
         self.now_s, self.messages = 0.0, []
         # By stage name. Each stage has at most one executor.

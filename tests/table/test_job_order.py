@@ -11,7 +11,7 @@ import pytest
 from deltalake import write_deltalake
 
 import headrace as hr
-from headrace.coordinator.runtime import run_storage
+from headrace.coordinator.runtime import run_storage, table_storage
 from headrace.errors import FencedError, ManifestError, TableError
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.job import StageSpec
@@ -253,15 +253,16 @@ def test_job_does_not_wait_for_ever_for_a_later_one(tmp_path, monkeypatch):
 def test_refusal_of_a_large_manifest_fails_no_queued_job(tmp_path, monkeypatch, has_table):
     if has_table:
         run_job(tmp_path, {"a": TWO_ROWS})
-    monkeypatch.setattr(run_storage, "BLOCKING_AUDIT_MAX_INPUT_COUNT", 1)
+    monkeypatch.setattr(table_storage, "BLOCKING_AUDIT_MAX_INPUT_COUNT", 1)
     job, refused = submit_job(tmp_path), submit_job(tmp_path, "refused")
     (path := tmp_path / "manifest.csv").write_text("id,uri\nb,/1\nb,/2\n")
     source = ManifestSource([str(path)], "id")
     spec = build_job_spec(source=source, table_uri=str(tmp_path), on_change="keep")
     storage = run_storage.RunStorage(spec=spec, stop=threading.Event(), **refused)
+    table = storage.open_table(0)
     with pytest.raises(ManifestError), closing(storage):
-        storage.commit_progress()
-    write_end(storage.store, "refused")
+        table.commit_progress()
+    write_end(table.store, "refused")
 
     run_job(tmp_path, OLD, **job)
     assert_current(tmp_path, OLD)
@@ -443,3 +444,29 @@ def test_pipeline_is_accepted_after_a_job_without_digests():
     old = PipelineFingerprint.from_job(build_job_spec(stages=stages))
     new = PipelineFingerprint(["embed"], "", [{"kind": "map", "code": "digest"}])
     assert select_revision([old], 0, new, "error") == ([old], 0)
+
+
+@pytest.mark.parametrize("is_opposite", [True, False])
+def test_job_does_not_wait_for_one_that_it_follows_in_another_table(
+    tmp_path, monkeypatch, is_opposite
+):
+    monkeypatch.setattr(job_order, "BUSY_TIMEOUT_S", 0)
+    first, second = (TableStore(str(tmp_path / name)) for name in ("first", "second"))
+    ticket, _ = take_ticket(first, "job")
+    job_ids = ["other", "job"] if is_opposite else ["job", "other"]
+    other_tickets = {job_id: take_ticket(second, job_id)[0] for job_id in job_ids}
+    expected_text = "job other .* wait for the other" if is_opposite else "a newer job"
+
+    with (
+        closing(TableRun(tmp_path / "first", OLD, **submit_job(tmp_path / "first", "other"))),
+        pytest.raises(FencedError, match=expected_text),
+    ):
+        wait_for_table(first, "job", ticket, [(second, other_tickets["job"])])
+
+
+def test_result_in_one_table_ends_a_job_of_several(tmp_path):
+    first, second = (TableStore(str(tmp_path / name)) for name in ("first", "second"))
+    write_result(second, hr.JobStatus(job_id="job", state="cancelled", table_uri=first.uri), 0)
+
+    with pytest.raises(JobEndedError):
+        check_no_result(first, "job", [second])

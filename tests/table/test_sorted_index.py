@@ -1,4 +1,4 @@
-"""The sorted index gives the answers of a scan, from any mix of stored parts and archives."""
+"""The sorted index gives the answers of a scan, from any mix of stored SSTables and archives."""
 
 import os
 import random
@@ -13,7 +13,7 @@ from headrace.table.commit import manifest_join, record_chain
 from headrace.table.commit.deletion import delete_inputs
 from headrace.table.delta.table_store import TableStore
 from headrace.table.index import rows, search, sorted_file
-from headrace.table.index.parts import update_index
+from headrace.table.index.sstables import update_index
 from headrace.table.maintenance import upkeep
 from headrace.table.maintenance.compaction import compact_table
 from headrace.table.reading.lookup import read_outputs
@@ -75,7 +75,7 @@ def test_jobs_deletions_and_lookups_agree_with_a_model(tmp_path, monkeypatch, ha
     assert 1 <= len(list(tmp_path.glob("_headrace/index/*.inputs"))) <= 4
 
 
-def test_weekly_routine_reads_no_archive_that_a_part_covers(tmp_path):
+def test_weekly_routine_reads_no_archive_that_a_sstable_covers(tmp_path):
     run_job(tmp_path, build_week(0))
     compact_table(tmp_path)
     for path in tmp_path.glob("_headrace/*.ids"):
@@ -88,22 +88,22 @@ def test_weekly_routine_reads_no_archive_that_a_part_covers(tmp_path):
     assert len(read_outputs(tmp_path, ["0-1", "0-2", "0-3"])) == 5
 
 
-def test_search_is_repeated_if_a_merge_deletes_its_part(tmp_path, monkeypatch):
+def test_search_is_repeated_if_a_merge_deletes_its_sstable(tmp_path, monkeypatch):
     run_job(tmp_path, build_week(0))
     sort_index(tmp_path)
-    [part_path] = tmp_path.glob("_headrace/index/*.inputs")
+    [sstable_path] = tmp_path.glob("_headrace/index/*.inputs")
     run_job(tmp_path, build_week(1))
-    list_parts = search.list_parts
+    list_sstables = search.list_sstables
 
     def list_and_merge(*arguments):
-        parts = list_parts(*arguments)
+        sstables = list_sstables(*arguments)
         sort_index(tmp_path)
-        return parts
+        return sstables
 
-    monkeypatch.setattr(search, "list_parts", list_and_merge)
+    monkeypatch.setattr(search, "list_sstables", list_and_merge)
 
     assert len(read_outputs(tmp_path, ["0-0", "1-0"])) == 4
-    assert not part_path.exists()
+    assert not sstable_path.exists()
 
 
 def flip_bit(path, offset):
@@ -133,7 +133,7 @@ def corrupt_key_bounds(path):
         ("paths", os.unlink),
     ],
 )
-def test_corrupt_part_is_ignored_and_rebuilt(
+def test_corrupt_sstable_is_ignored_and_rebuilt(
     tmp_path, monkeypatch, suffix, corrupt_file, first_reader
 ):
     def refuse_deletion(*_):

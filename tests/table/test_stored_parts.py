@@ -36,7 +36,7 @@ class PartDriver:
     def __init__(self, factory, observations=(LIBRARY,), may_store=True, **options):
         self.driver = factory.open_driver(job_id="job-1", **options)
         self.writer = self.driver.writer
-        self.writer.parts.scope = SetPartScope("run", list(observations), may_store)
+        self.writer.parts.scope = SetPartScope(list(observations), may_store)
         self.events = []
 
     def add_rows(self, index, records, subpath=()):

@@ -1,7 +1,7 @@
 import pytest
 
 from headrace.protocol.messages.control import StartRun
-from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, TableTarget, WorkerSpec
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
@@ -15,7 +15,7 @@ def pools():
     stages = [
         StageSpec(name=kind, kind=kind, timeout_s=10) for kind in ("fetch", "flat_map", "write")
     ]
-    run = StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    run = StartRun("run", stages, b"", [TableTarget("/out", 1)], 0.0, "job")
     context = RunContext(spec, run, first_id=3, now_s=0.0)
     flow = Dataflow(context)
     for attempt_id in (1, 2):

@@ -4,7 +4,7 @@ import pytest
 
 from headrace.protocol.messages.control import StartRun
 from headrace.protocol.messages.executor import RunTask, TaskDone
-from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.units import GIB
 from headrace.worker.context import RunContext
@@ -16,7 +16,7 @@ from headrace.worker.execution.pools.pool_set import PoolSet
 def pool():
     spec = WorkerSpec(worker_id="worker", address="worker", memory_bytes=GIB, cpu_count=1)
     stages = [StageSpec(name="call", kind="map", is_async=True), StageSpec(name="w", kind="write")]
-    run = StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    run = StartRun("run", stages, b"", [TableTarget("/out", 1)], 0.0, "job")
     context = RunContext(spec, run, first_id=1, now_s=0.0)
     return PoolSet(context, Dataflow(context)).pools[0]
 

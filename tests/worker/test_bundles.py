@@ -2,6 +2,7 @@
 
 import pytest
 
+from headrace.coordinator.scheduling.intervals import compute_min_bundle_age
 from headrace.protocol.messages.executor import BundleWritten, RunTask
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.segment import Segment
@@ -10,7 +11,7 @@ from headrace.table.writing.bundles import build_bundle
 from headrace.units import MIB
 from headrace.worker.events import ExecutorSample
 from headrace.worker.exchange.links import LinkTable
-from headrace.worker.execution.attempts.bundles import BundleTracker
+from headrace.worker.execution.attempts.bundles import BundleTracker, compute_age_limit
 
 
 @pytest.mark.parametrize("is_rejected", [False, True])
@@ -120,3 +121,12 @@ def test_bundle_closes_at_the_assigned_age_within_the_limit_of_files(pools, min_
         tracker.close_bundle_if_due(is_ending=False, expects_rows=True)
 
     assert context.now_s == 3600 + expected_s
+
+
+@pytest.mark.parametrize("worker_count", [300, 2881, 3000, 10_000])
+@pytest.mark.parametrize("elapsed_s", [0, 86_400])
+def test_cluster_closes_at_most_64_files_per_second(worker_count, elapsed_s):
+    min_age_s = compute_min_bundle_age(worker_count, is_ending=False)
+
+    assert worker_count / compute_age_limit(elapsed_s, min_age_s, max_age_s=8) <= 64
+    assert worker_count / min_age_s > 0.8 * 64

@@ -4,8 +4,9 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.protocol.messages import control
-from headrace.protocol.messages.executor import Ready, RunTask, TaskDone
-from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages.executor import AttemptsFailed, Ready, RunTask, TaskDone
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.job import InputRecord, StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import MIB
 from headrace.worker import events
@@ -20,7 +21,7 @@ class WorkerDriver:
     def __init__(self, role="ordinary", kinds=("map", "write")):
         spec = WorkerSpec(worker_id="w", address="w", memory_bytes=512 * MIB, cpu_count=1)
         stages = [StageSpec(name=kind, kind=kind) for kind in kinds]
-        run = control.StartRun("run", stages, b"", "/out", 1, None, 0, "job")
+        run = control.StartRun("run", stages, b"", [TableTarget("/out", 1)], 0, "job")
         self.state, self.now_s, self.messages = WorkerState(spec, run, first_id=1, now_s=0), 0.0, []
         self.send_event(control.AssignPeers("run", [], control.Peer("w", "w"), False))
         if role != "ordinary":
@@ -66,6 +67,30 @@ def test_crash_after_the_failure_of_another_attempt_is_no_evidence(
     driver.send_event(events.ExecutorExited(driver.executor_ids["map"], -6, status))
 
     assert [failure.is_executor_healthy for failure in driver.list_failures()] == expected_healths
+
+
+def test_timeout_of_a_confirming_canary_counts_after_that_of_another_input():
+    driver = WorkerDriver()
+    executor_id = driver.executor_ids["map"]
+    failure = Failure(kind="timeout", stage="map", error_type="TimeoutError", message="")
+
+    def fail_latest_task():
+        task = driver.list_messages(RunTask)[-1]
+        failures = {task.segments[0].attempt_id: failure}
+        for message in (AttemptsFailed(failures), TaskDone(task.task_id, 0.01, MIB)):
+            driver.send_event(events.ExecutorMessageReceived(executor_id, message))
+        for _ in range(3):
+            driver.send_tick(ExecutorStatus())
+
+    fail_latest_task()
+    options = control.AttemptOptions(timeout_stage_index=0)
+    driver.send_event(control.StartCanaries("run", 0, BitMap([1]), "canary", options))
+    driver.send_event(control.GrantLease("run", [InputRecord(1, "hanging", "", b"row")]))
+    driver.send_tick(ExecutorStatus())
+    fail_latest_task()
+
+    [report] = driver.list_messages(control.ReportCanaries)
+    assert report.results[1].is_executor_healthy
 
 
 @pytest.mark.parametrize("kinds", [("map", "write"), ("map", "filter", "write")])

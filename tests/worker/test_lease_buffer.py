@@ -4,7 +4,7 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.protocol.messages import control, executor, peer
-from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages.job import InputRecord, StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker import commands, events
@@ -30,7 +30,7 @@ def send_input_to_writer():
         stage_names=["keep"],
     )
     stages = [StageSpec(name="keep", kind="filter"), StageSpec(name="write", kind="write")]
-    run = control.StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    run = control.StartRun("run", stages, b"", [TableTarget("/out", 1)], 0.0, "job")
     state = WorkerState(spec, run, first_id=1, now_s=0.0)
 
     def exchange_events(batch, expected_type):
@@ -79,7 +79,7 @@ def test_verdict_that_may_rest_on_an_earlier_coordinator_returns_the_lease(has_r
 def test_starting_an_input_that_was_listed_as_waiting_sends_a_heartbeat():
     spec = WorkerSpec(worker_id="owner", address="owner", memory_bytes=512 * MIB, cpu_count=1)
     stages = [StageSpec(name="keep", kind="filter"), StageSpec(name="write", kind="write")]
-    run = control.StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    run = control.StartRun("run", stages, b"", [TableTarget("/out", 1)], 0.0, "job")
     state = WorkerState(spec, run, first_id=1, now_s=0.0)
     lease = control.GrantLease("run", [InputRecord(i, str(i), "", b"") for i in range(100)])
     issued = state.handle_events([lease, events.Tick(0, {})], 0.0)
@@ -106,7 +106,7 @@ def test_large_inputs_of_a_lease_start_first_and_small_ones_keep_their_order():
 def test_only_a_short_lease_overtakes_smaller_unstarted_inputs(missing_count, expected_row):
     spec = WorkerSpec(worker_id="owner", address="owner", memory_bytes=512 * MIB, cpu_count=1)
     stages = [StageSpec(name="keep", kind="filter"), StageSpec(name="write", kind="write")]
-    run = control.StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    run = control.StartRun("run", stages, b"", [TableTarget("/out", 1)], 0.0, "job")
     state = WorkerState(spec, run, first_id=1, now_s=0.0)
     small_lease = control.GrantLease("run", [InputRecord(0, "0", "", b"small", size_bytes=10)])
     request = find_message(state.handle_events([small_lease], 0.0), control.RequestLease)

@@ -9,7 +9,7 @@ from headrace.protocol.messages.peer import SettleAttempts
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation
-from headrace.worker.events import AllocationRequested
+from headrace.worker.events import AllocationRequested, MappingReserved
 from tests.support.worker_driver import WorkerDriver
 
 STAGES = [
@@ -81,3 +81,16 @@ def test_model_with_obsolete_rows_is_stopped_only_if_it_has_grown_or_fetch_frees
 
     assert driver.killed_names == [expected_name]
     assert bool(driver.list_messages(GrantAllocation)) == (expected_name == "fetch")
+
+
+def test_waiting_mapping_is_granted_once_another_process_has_reserved_its_file():
+    driver = WorkerDriver(STAGES, None, {"embed": 300 * MIB})
+    executor_id = driver.executor_ids["embed"]
+    driver.send_event(AllocationRequested(executor_id, 7, 250 * MIB, 300 * MIB, "file"))
+    assert not driver.list_messages(GrantAllocation)
+
+    driver.send_event(MappingReserved(executor_id, 7))
+
+    assert driver.list_messages(GrantAllocation) == [GrantAllocation(executor_id, 7)]
+    assert driver.state.ledger.overhead_bytes == 0
+    assert not driver.killed_names

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from headrace.protocol.messages.control import StartRun
 from headrace.protocol.messages.executor import TaskDone
-from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
 from headrace.worker.context import RunContext
@@ -27,7 +27,7 @@ def pool_set():
         StageSpec(name="embed", kind="map_batches", resources={"model": 1}),
         StageSpec(name="write", kind="write"),
     ]
-    run = StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    run = StartRun("run", stages, b"", [TableTarget("/out", 1)], 0.0, "job")
     context = RunContext(spec, run, first_id=1, now_s=0.0)
     pool_set = PoolSet(context, Dataflow(context))
     for pool in pool_set.pools:

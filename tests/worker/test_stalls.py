@@ -16,7 +16,7 @@ from headrace.protocol.messages.control import (
     StartRun,
 )
 from headrace.protocol.messages.executor import Ready, RunTask, TaskDone
-from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages.job import InputRecord, StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
@@ -78,7 +78,7 @@ def test_heartbeat_names_the_position_of_the_stalled_input():
     spec = WorkerSpec(worker_id="w", address="w", memory_bytes=512 * MIB, cpu_count=1)
     stages = [StageSpec(name=kind, kind=kind, timeout_s=100) for kind in ("map", "write")]
     state = WorkerState(
-        spec, StartRun("run", stages, b"", "/o", 1, None, 0, "j"), first_id=1, now_s=0
+        spec, StartRun("run", stages, b"", [TableTarget("/o", 1)], 0, "j"), first_id=1, now_s=0
     )
 
     def list_messages(events, message_type, now_s=0.0):

@@ -4,7 +4,7 @@ import pytest
 
 from headrace.protocol.messages import control
 from headrace.protocol.messages.executor import ExecutorFault, Ready, RunTask, TaskDone
-from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.messages.job import InputRecord, StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import MIB
 from headrace.worker import events
@@ -27,7 +27,7 @@ class ModelDriver:
             name="model", kind="map_batches", resources=resources, max_concurrency=max_concurrency
         )
         stages = [model, StageSpec(name="write", kind="write")]
-        run = control.StartRun("run", stages, b"", "/out", 1, None, 0, "job")
+        run = control.StartRun("run", stages, b"", [TableTarget("/out", 1)], 0, "job")
         self.state, self.now_s = WorkerState(spec, run, first_id=1, now_s=0), 0.0
         self.heap_bytes, self.commands = heap_bytes, []
         # By the id of each live executor of the model, in the order of their starts.

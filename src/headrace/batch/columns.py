@@ -114,16 +114,23 @@ def validate_batch_output(output: object, stage_name: str, row_count: int) -> Co
     """
     if not isinstance(output, Mapping) or not output:
         actual = "an empty dict" if isinstance(output, Mapping) else type(output).__name__
+        is_table = hasattr(output, "columns")
+        remedy = ". Return {name: table[name].to_numpy() for name in column_names}" * is_table
         raise StageContractError(
-            f"stage {stage_name!r} returned {actual}; map_batches expects a dict of arrays"
+            f"stage {stage_name!r} returned {actual}; map_batches expects a dict of arrays{remedy}"
         )
     columns = Columns({name: _convert_column(values) for name, values in output.items()})
     for name, column in columns.items():
-        if column.shape[:1] != (row_count,):
-            actual = f"{len(column)} rows" if column.ndim else "a scalar"
+        if not column.ndim:
             raise StageContractError(
-                f"stage {stage_name!r} returned {actual} in column {name!r} for a batch of "
-                f"{row_count} rows; map_batches expects the same rows in the same order. "
+                f"stage {stage_name!r} returned a scalar in column {name!r}; map_batches expects "
+                "one value per row. Repeat a constant, as in [value] * row_count, and give a "
+                "reduction an axis."
+            )
+        if len(column) != row_count:
+            raise StageContractError(
+                f"stage {stage_name!r} returned {len(column)} rows in column {name!r} for a batch "
+                f"of {row_count} rows; map_batches expects the same rows in the same order. "
                 "Use filter or flat_map to change the row count."
             )
     return columns

@@ -37,21 +37,20 @@ def is_next_path(previous: SegmentPath | None, path: SegmentPath) -> bool:
 class SegmentTracker:
     """Detects when the segments of one attempt, added once each in any order, are whole."""
 
-    __slots__ = ("_balances", "whole_child_index")
+    __slots__ = ("_balances", "whole_path")
 
     def __init__(self) -> None:
         # For each unfinished parent: its whole children, minus its child count once the last
         # child is whole. The balance is zero only when every child is whole.
         self._balances: dict[SegmentPath, int] = {}
-        # The index of the root's child that has become whole most recently.
-        self.whole_child_index: int | None = None
+        # The largest subtree below the root that the latest segment has made whole.
+        self.whole_path: SegmentPath = ()
 
     def add(self, path: SegmentPath) -> bool:
         """Record the segment at `path` and return True if no segment is missing."""
         while path:
             index, is_last = divmod(path[-1], 2)
-            if not (path := path[:-1]):
-                self.whole_child_index = index
+            self.whole_path, path = path, path[:-1]
             balance = self._balances.pop(path, 0) + (-index if is_last else 1)
             if balance:
                 self._balances[path] = balance

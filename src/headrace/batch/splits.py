@@ -12,11 +12,16 @@ class RowSplit(NamedTuple):
         row_counts: The output rows of each unit.
         build_part: Returns a small, picklable row whose output is that of the units from `start`
             to `stop`. The engine may combine the outputs of any ranges that cover each unit once.
+            The `RowSplit` of that row has exactly those units.
+        can_stop_early: A part has made all checks of its earlier units when it yields a unit's
+            first row. The engine may then store those units, or discard that row and run the rest
+            as other parts.
     """
 
     costs_s: Sequence[float]
     row_counts: Sequence[int]
     build_part: Callable[[int, int], dict[str, Any]]
+    can_stop_early: bool = False
 
 
 class SplitMismatchError(Exception):

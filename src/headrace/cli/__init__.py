@@ -6,6 +6,7 @@ from typing import Any
 import click
 
 from headrace.errors import HeadraceError
+from headrace.protocol.release import VERSION
 
 # A command's module is imported only when it is needed, because the modules that a worker loads
 # count against its memory budget.
@@ -14,6 +15,7 @@ _COMMANDS = {
     "run": "headrace.cli.run:run_pipeline",
     "status": "headrace.cli.jobs:show_status",
     "logs": "headrace.cli.jobs:show_logs",
+    "profile": "headrace.cli.profile:profile_stage",
     "cancel": "headrace.cli.jobs:cancel_job",
     "errors": "headrace.cli.tables:show_errors",
     "retry-errors": "headrace.cli.run:retry_error_entries",
@@ -47,6 +49,6 @@ class _LazyGroup(click.Group):
 
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
-@click.version_option(package_name="headrace")
+@click.version_option(VERSION, prog_name="headrace")
 def main() -> None:
     """A streaming batch engine for video, image and audio collections."""

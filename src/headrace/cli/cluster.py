@@ -1,6 +1,7 @@
 """The commands that start processes: `coordinator`, `worker` and `cluster`."""
 
 import logging
+import math
 import os
 import resource
 import shlex
@@ -88,6 +89,18 @@ def start_coordinator(
 )
 @click.option("--cpus", type=click.IntRange(min=1), help="The CPUs to use.  [default: all]")
 @options.resource_option
+# A split gave nearly free stages up to 1.3 times the rate on 5 cores. The default is 1, because an
+# input or a stage must fit one supervisor's share: see journal/several-supervisors.md. Raise it
+# when the status names the supervisor or the writer as the limit.
+@click.option(
+    "--split",
+    "split_count",
+    type=click.IntRange(min=1),
+    default=1,
+    show_default=True,
+    metavar="N",
+    help="Run N supervisors, each with 1/N of the memory, CPUs, resources and scratch space.",
+)
 @click.option("--stages", metavar="NAME,...", help="Run only these stages.  [default: all]")
 @click.option(
     "--listen",
@@ -102,6 +115,14 @@ def start_coordinator(
     metavar="SECONDS",
     help="The time from SIGTERM to the exit, in which started inputs can finish.",
 )
+@click.option(
+    "--idle-timeout",
+    type=float,
+    default=math.inf,
+    metavar="SECONDS",
+    help="Exit with code 0 after this long without work.  [default: never]",
+)
+@click.option("--idle-clock-fd", type=int, hidden=True)
 @options.memory_enforcement_option
 @options.scratch_option
 @options.scratch_limit_option
@@ -113,9 +134,12 @@ def start_worker(
     memory: int | None,
     cpus: int | None,
     resources: dict[str, int],
+    split_count: int,
     stages: str | None,
     listen: str | None,
     drain_timeout: float,
+    idle_timeout: float,
+    idle_clock_fd: int | None,
     memory_enforcement: Literal["gate", "poll"],
     scratch: Path | None,
     scratch_limit: int | None,
@@ -144,11 +168,17 @@ def start_worker(
         scratch_directory=scratch,
         scratch_limit_bytes=scratch_limit,
         drain_timeout_s=drain_timeout,
+        idle_timeout_s=idle_timeout,
+        idle_clock_fd=idle_clock_fd,
     )
     if memory > machine.detect_memory_bytes():
         logger.warning("--memory exceeds the memory of this machine or container")
-    machine.select_gpus(resources.get("gpu", 0))
     _prepare_process(parent_pid)
+    if split_count > 1:
+        from headrace.client.split import run_split_worker
+
+        raise SystemExit(run_split_worker(worker_options, split_count))
+    machine.select_gpus(resources.get("gpu", 0))
     from headrace.worker.runtime.server import run_worker
 
     run_worker(worker_options)

@@ -4,7 +4,7 @@ import os
 import reprlib
 import sys
 import tempfile
-from contextlib import closing, redirect_stderr, redirect_stdout
+from contextlib import ExitStack, closing, redirect_stderr, redirect_stdout
 from pathlib import Path
 from typing import Any, TextIO, cast
 
@@ -16,10 +16,12 @@ from headrace.cli.pipeline_file import (
     pipeline_file_argument,
     script_arguments_argument,
 )
-from headrace.cli.terminal import ExitCode, print_text
+from headrace.cli.selection import select_tables, table_option
+from headrace.cli.terminal import choose_exit_code, print_text
 from headrace.client.output import escape_control_characters
 from headrace.errors import ManifestError
 from headrace.executor.failures.tracebacks import format_traceback
+from headrace.protocol.messages.job import InputRecord, JobSpec
 from headrace.storage.uri import redact_text
 
 
@@ -27,32 +29,50 @@ from headrace.storage.uri import redact_text
 @pipeline_file_argument
 @script_arguments_argument
 @click.option("--input", "input_id", metavar="ID", required=True, help="The input's id.")
+@table_option
 @click.option("--pdb", "use_pdb", is_flag=True, help="Start pdb where a stage raises.")
 def debug_input(
-    pipeline_file: Path, script_arguments: tuple[str, ...], input_id: str, use_pdb: bool
+    pipeline_file: Path,
+    script_arguments: tuple[str, ...],
+    input_id: str,
+    table_uris: tuple[str, ...],
+    use_pdb: bool,
 ) -> None:
     """Run one input in this process, and print its rows.
 
-    Nothing is written. Breakpoints work, and no memory budget or timeout applies.
+    Nothing is written. Breakpoints work, and no memory budget or timeout applies. The pipelines of
+    several tables run one after the other.
     """
-    from headrace.executor.inline import InlineRunner
-    from headrace.sources.manifest import open_manifest
+    pipeline = select_tables(load_pipeline(pipeline_file, script_arguments).pipeline, table_uris)
+    spec, has_failed = pipeline.build_job_spec(include_modules=False), False
+    for index, record in enumerate(_find_records(spec, input_id)):
+        if len(spec.tables) > 1:
+            print_text(f"Table {redact_text(spec.tables[index].uri)}")
+        has_failed |= not _print_rows(spec.select_table(index), record, use_pdb)
+    sys.exit(choose_exit_code(has_failed=has_failed, error_count=0))
 
-    pipeline = load_pipeline(pipeline_file, script_arguments).pipeline
-    spec = pipeline.build_job_spec(include_modules=False)
-    with (
-        tempfile.TemporaryDirectory() as scratch_directory,
-        closing(
-            open_manifest(spec.source, Path(scratch_directory), spec.table_uri, is_read_only=True)
-        ) as manifest,
-    ):
-        # The id of a listed file is its absolute path.
-        record = manifest.find_input(input_id) or manifest.find_input(os.path.abspath(input_id))
-        if record is None:
-            examples: list[str] = next((ids[:3].to_pylist() for ids in manifest.iterate_ids()), [])
-            raise ManifestError(
-                redact_text(f"no input has the id {input_id!r}; the first ids are {examples}")
-            )
+
+def _find_records(spec: JobSpec, input_id: str) -> list[InputRecord]:
+    from headrace.sources.manifest import open_manifests
+
+    records = []
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as cleanup:
+        manifests = open_manifests(spec.source, Path(directory), spec.tables, is_read_only=True)
+        for manifest in [cleanup.enter_context(closing(item)) for item in manifests]:
+            # The id of a listed file is its absolute path.
+            record = manifest.find_input(input_id) or manifest.find_input(os.path.abspath(input_id))
+            if record is None:
+                batches = (ids[:3].to_pylist() for ids in manifest.iterate_ids())
+                message = f"no input has the id {input_id!r}; the first ids are {next(batches, [])}"
+                raise ManifestError(redact_text(message))
+            records.append(record)
+    return records
+
+
+def _print_rows(spec: JobSpec, record: InputRecord, use_pdb: bool) -> bool:
+    """Print the rows of one table or a traceback, and return whether all stages succeeded."""
+    from headrace.executor.inline import InlineRunner
+
     row_count = 0
     try:
         with (
@@ -72,8 +92,9 @@ def debug_input(
             import pdb
 
             pdb.post_mortem(error.__traceback__)
-        sys.exit(ExitCode.FAILURE)
+        return False
     print_text(f"Rows: {row_count:,}")
+    return True
 
 
 class _EscapedStream:

@@ -17,14 +17,19 @@ from headrace.cli.rendering import (
     print_job,
     print_timed_record,
 )
-from headrace.cli.terminal import choose_exit_code, explain_interruption, print_text
+from headrace.cli.terminal import (
+    choose_exit_code,
+    explain_interruption,
+    list_tables_with_errors,
+    print_text,
+)
 from headrace.client.client import Client
 from headrace.errors import ConfigurationError
 
 _CONNECT_TIMEOUT_S = 2.0
 
 
-def _pass_client(command: Callable[..., None]) -> Callable[..., None]:
+def pass_client(command: Callable[..., None]) -> Callable[..., None]:
     """Add the connection options to `command`, and pass it a `Client` instead of them."""
 
     @options.build_address_option("--address")
@@ -40,15 +45,15 @@ def _pass_client(command: Callable[..., None]) -> Callable[..., None]:
 @click.command("status")
 @click.argument("job_id", required=False)
 @click.option("--json", "as_json", is_flag=True, help="Print one JSON document.")
-@_pass_client
+@pass_client
 def show_status(client: Client, job_id: str | None, as_json: bool) -> None:
     """Show the workers and jobs, or the details of one job."""
     if job_id:
         job = client.get_job(job_id)
         status, history = job.get_status(), job.get_history()
         if as_json:
-            document = msgspec.structs.asdict(status) | {"history": history}
-            click.echo(json.dumps(msgspec.to_builtins(document), indent=2))
+            document = msgspec.to_builtins(status) | {"history": msgspec.to_builtins(history)}
+            click.echo(json.dumps(document, indent=2))
         else:
             print_job(status)
             print_history(history)
@@ -66,7 +71,7 @@ def show_status(client: Client, job_id: str | None, as_json: bool) -> None:
 @click.command("logs")
 @click.argument("job_id", required=False)
 @click.option("--follow", "-f", is_flag=True, help="Wait for the job, and exit as `run` does.")
-@_pass_client
+@pass_client
 def show_logs(client: Client, job_id: str | None, follow: bool) -> None:
     """Print a job's events, and its recent stage output and tracebacks.
 
@@ -84,13 +89,13 @@ def show_logs(client: Client, job_id: str | None, follow: bool) -> None:
             result = job.wait(
                 on_log=lambda item: None if item in printed else print_timed_record(item)
             )
-        error_count = result.error_count + result.skipped_error_count
+        error_count = len(list_tables_with_errors(result))
         sys.exit(choose_exit_code(has_failed=False, error_count=error_count))
 
 
 @click.command("cancel")
 @click.argument("job_id")
-@_pass_client
+@pass_client
 def cancel_job(client: Client, job_id: str) -> None:
     """Stop a job, and keep what it has committed."""
     status = client.get_job(job_id).cancel()

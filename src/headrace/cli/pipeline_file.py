@@ -13,10 +13,12 @@ import click
 from headrace.client.client import Client
 from headrace.errors import ConfigurationError
 from headrace.executor.failures.tracebacks import format_traceback
-from headrace.pipeline.builder import Pipeline
+from headrace.pipeline.runnable import RunnablePipeline
 from headrace.storage.uri import redact_text
 
 T = TypeVar("T")
+
+SCRIPT_ARGUMENTS_KEY = "headrace.script_arguments"
 
 pipeline_file_argument = click.argument(
     "pipeline_file", type=click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -31,8 +33,7 @@ class PipelineCommand(click.Command):
         index = args.index("--") if "--" in args else len(args)
         trailing_count = len(args[index + 1 :])
         takes_arguments = any(parameter.name == "script_arguments" for parameter in self.params)
-        has_file = any(value.endswith(".py") and Path(value).is_file() for value in args[:index])
-        if trailing_count and has_file and not takes_arguments:
+        if trailing_count and _has_pipeline_file(args[:index]) and not takes_arguments:
             ctx.fail(f"{self.name} passes no arguments to a pipeline file; pass its table instead")
         remaining = super().parse_args(ctx, args)
         if len(script_arguments := ctx.params.get("script_arguments") or []) > trailing_count:
@@ -40,10 +41,23 @@ class PipelineCommand(click.Command):
         return remaining
 
 
+class TableCommand(click.Command):
+    """Keeps the arguments after `--` for the pipeline file that names the command's table."""
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        if "--" in args and _has_pipeline_file(args[: (index := args.index("--"))]):
+            args, ctx.meta[SCRIPT_ARGUMENTS_KEY] = args[:index], args[index + 1 :]
+        return super().parse_args(ctx, args)
+
+
+def _has_pipeline_file(arguments: list[str]) -> bool:
+    return any(value.endswith(".py") and Path(value).is_file() for value in arguments)
+
+
 class LoadedPipeline(NamedTuple):
     """A pipeline, and the keyword arguments with which its file tried to run it."""
 
-    pipeline: Pipeline
+    pipeline: RunnablePipeline
     run_options: dict[str, Any]
 
 
@@ -69,9 +83,9 @@ def use_pipeline(
     If the file starts a job, `action` runs inside that call, while its `with` blocks still apply.
     """
     outcome: Future[T] = Future()
-    originals = Pipeline.run, Client.submit
+    originals = RunnablePipeline.run, Client.submit
 
-    def intercept_run(pipeline: Pipeline, **run_options: Any) -> NoReturn:
+    def intercept_run(pipeline: RunnablePipeline, **run_options: Any) -> NoReturn:
         if outcome.done():  # The file has caught the first interception.
             raise _JobIntercepted
         try:
@@ -93,7 +107,7 @@ def use_pipeline(
         raise ConfigurationError(f"cannot load {path}:\n{redact_text(details)}") from error
     if outcome.done():
         return outcome.result()
-    if not isinstance(variables.get("pipeline"), Pipeline):
+    if not isinstance(variables.get("pipeline"), RunnablePipeline):
         raise ConfigurationError(
             f"{path} must assign a Pipeline to the top-level variable `pipeline`, outside any "
             "`if __name__ == '__main__':` block"
@@ -103,7 +117,7 @@ def use_pipeline(
 
 @contextmanager
 def _replace_job_methods(run: object, submit: object, argv: list[str]) -> Iterator[None]:
-    replacements = [(Pipeline, "run", run), (Client, "submit", submit), (sys, "argv", argv)]
+    replacements = [(RunnablePipeline, "run", run), (Client, "submit", submit), (sys, "argv", argv)]
     originals = [(owner, name, getattr(owner, name)) for owner, name, _ in replacements]
     try:
         for replacement in replacements:

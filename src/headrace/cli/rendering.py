@@ -1,7 +1,9 @@
 """Terminal views of jobs and workers."""
 
+import os
 import textwrap
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import datetime, timedelta
@@ -21,6 +23,8 @@ from headrace.protocol.messages.status import (
     JobHistory,
     JobStatus,
     LogRecord,
+    StageStatus,
+    TableStatus,
 )
 from headrace.units import format_size
 
@@ -55,7 +59,7 @@ def print_job(status: JobStatus, *, include_message: bool = True) -> None:
     print_text(f"Job {status.job_id} {status.displayed_state} after {duration}")
     fields = {
         "Message": status.message if include_message else "",
-        "Table": status.table_uri,
+        "Table": status.table_uri if len(status.tables) == 1 else "",
         "Inputs": _describe_counts(status),
         "Rows": f"{status.row_count:,}",
         "Events": _describe_events(status),
@@ -68,6 +72,9 @@ def print_job(status: JobStatus, *, include_message: bool = True) -> None:
     for label, value in fields.items():
         if value:
             print_text(f"  {label:<11} {value}")
+    if len(status.tables) > 1:
+        for uri, table in status.tables.items():
+            print_text(f"  {'Table':<11} {uri}: {_describe_table(table)}")
     if has_run:
         Console().print("", _render_stages(status), "")
 
@@ -129,16 +136,27 @@ def print_cluster(status: ClusterStatus) -> None:
             job.displayed_state,
             *(f"{n:,}" for n in (job.committed_count, job.error_count, job.remaining_count)),
             str(job.priority),
-            job.table_uri,
+            "\n".join(job.tables),
         )
         for job in status.jobs
     ]
     worker_headers = ("Worker", "Job", "Memory", "Peak", "Budget", "Inputs", "Note")
     job_headers = ("Job", "State", "Committed", "Errors", "Remaining", "Priority", "Table")
+    Console().print(Text(escape_control_characters(_describe_releases(status))))
     Console().print(
         _render_table(worker_headers, worker_rows) if worker_rows else "No workers are connected."
     )
     Console().print("", _render_table(job_headers, job_rows) if job_rows else Group("No jobs."))
+
+
+def _describe_releases(status: ClusterStatus) -> str:
+    counts = Counter((w.spec.release, w.spec.protocol_version) for w in status.workers)
+    lines = [f"Coordinator: Headrace {status.release}, protocol {status.protocol_version}"]
+    lines += [
+        f"Workers: {count:,} with Headrace {release}, protocol {protocol_version}"
+        for (release, protocol_version), count in sorted(counts.items())
+    ]
+    return "\n".join([*lines, ""])
 
 
 def _render_progress(status: JobStatus) -> RenderableType:
@@ -153,13 +171,18 @@ def _render_progress(status: JobStatus) -> RenderableType:
         "Memory", ProgressBar(1, status.peak_memory_share, width=30), _describe_memory(status)
     )
     heading = Text(f"{status.displayed_state.capitalize()}: {_describe_counts(status)}")
-    return Group(heading, bars, "", _render_stages(status))
+    tables = [
+        Text(escape_control_characters(f"{name}: {_describe_table(table)}"))
+        for name, table in zip(_list_table_names(status), status.tables.values(), strict=True)
+    ]
+    return Group(heading, bars, *(tables if len(tables) > 1 else ()), "", _render_stages(status))
 
 
 def _render_stages(status: JobStatus) -> Table:
+    table_names = _list_table_names(status)
     rows = (
         (
-            stage.name,
+            _format_tree_node(stage, table_names),
             f"{stage.executor_count:,}",
             f"{stage.busy_share:.0%}",
             f"{stage.starved_share:.0%}",
@@ -169,6 +192,19 @@ def _render_stages(status: JobStatus) -> Table:
         for stage in status.stages
     )
     return _render_table(("Stage", "Executors", "Busy", "Starved", "Blocked", "Queued"), rows)
+
+
+def _list_table_names(status: JobStatus) -> list[str]:
+    """Return the URIs of the tables without the directories that all of them share."""
+    prefix_length = os.path.commonprefix(list(status.tables)).rfind("/") + 1  # noqa: RUF071
+    return [uri[prefix_length:] for uri in status.tables]
+
+
+def _format_tree_node(stage: StageStatus, table_names: list[str]) -> str:
+    indent = "+ " * stage.starts_branch
+    label = indent.rjust(2 * stage.fork_count) + stage.name
+    outputs = ", ".join(table_names[index] for index in stage.table_indexes)
+    return f"{label} -> {outputs}" if outputs else label
 
 
 def _render_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> Table:
@@ -182,22 +218,33 @@ def _render_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> Tabl
 
 
 def _describe_counts(status: JobStatus) -> str:
-    # A limit can also leave the entries of changed inputs, which are not skipped.
-    are_skipped = status.skipped_error_count <= status.skipped_count
-    earlier_label = "of them failed earlier" if are_skipped else "failed earlier"
-    optional_counts = {
-        "skipped": status.skipped_count,
-        earlier_label: status.skipped_error_count,
-        "changed": status.changed_count,
-        "duplicates": status.duplicate_count,
-        "remaining": status.remaining_count,
+    job_counts = {
         "of them await their file": status.held_count,
         **{f"held for stage {item.stage}": item.held_input_count for item in status.open_circuits},
         "shards to index": status.unscanned_count,
         "files rewritten": status.finished_rewrite_count,
         "files to rewrite": status.pending_rewrite_count,
     }
-    parts = [f"{status.committed_count:,} committed", f"{status.error_count:,} failed"]
+    return _describe_inputs(status.extract_counts(), job_counts)
+
+
+def _describe_table(table: TableStatus) -> str:
+    return f"{_describe_inputs(table, {})}; {table.row_count:,} rows"
+
+
+def _describe_inputs(counts: TableStatus, other_counts: dict[str, int]) -> str:
+    # A limit can also leave the entries of changed inputs, which are not skipped.
+    are_skipped = counts.skipped_error_count <= counts.skipped_count
+    earlier_label = "of them failed earlier" if are_skipped else "failed earlier"
+    optional_counts = {
+        "skipped": counts.skipped_count,
+        earlier_label: counts.skipped_error_count,
+        "changed": counts.changed_count,
+        "duplicates": counts.duplicate_count,
+        "remaining": counts.remaining_count,
+        **other_counts,
+    }
+    parts = [f"{counts.committed_count:,} committed", f"{counts.error_count:,} failed"]
     parts += [f"{count:,} {label}" for label, count in optional_counts.items() if count]
     return ", ".join(parts)
 

@@ -3,7 +3,6 @@
 import shlex
 import sys
 from collections.abc import Callable
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any, get_args
@@ -20,7 +19,14 @@ from headrace.cli.pipeline_file import (
     use_pipeline,
 )
 from headrace.cli.rendering import print_job, show_progress
-from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
+from headrace.cli.selection import select_tables, table_option
+from headrace.cli.terminal import (
+    ExitCode,
+    choose_exit_code,
+    explain_interruption,
+    list_tables_with_errors,
+    print_text,
+)
 from headrace.client.client import Client
 from headrace.client.output import print_notice
 from headrace.errors import JobFailedError
@@ -47,16 +53,21 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
         with show_progress() as update_progress:
             result = wait_for_job(on_status=handle_status)
     except JobFailedError:
-        if latest_status and latest_status.has_ended and latest_status.committed_count:
+        if latest_status and latest_status.has_ended and _has_output(latest_status):
             print_job(latest_status, include_message=False)
         raise
     print_job(result)
     if result.skipped_count and not (result.committed_count or result.error_count):
         print_text("Every input already had a current outcome.")
-    if error_count := result.error_count + result.skipped_error_count:
-        print_text(f"To see the causes: headrace errors {shlex.quote(result.table_uri)}")
+    if uris := list_tables_with_errors(result):
+        target = shlex.quote(uris[0]) if len(uris) == 1 else "PIPELINE_FILE"
+        print_text(f"To see the causes: headrace errors {target}")
         print_text("To process those inputs again: headrace retry-errors PIPELINE_FILE")
-    return choose_exit_code(has_failed=False, error_count=error_count)
+    return choose_exit_code(has_failed=False, error_count=len(uris))
+
+
+def _has_output(status: JobStatus) -> bool:
+    return any(table.committed_count for table in status.tables.values())
 
 
 @click.command("run", cls=PipelineCommand)
@@ -73,15 +84,31 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
 @click.option(
     "--dry-run", is_flag=True, help="Only count the inputs, and check whether the job is refused."
 )
-@click.option("--limit", type=click.IntRange(min=1), help="Process at most this many inputs.")
+@table_option
+@click.option(
+    "--limit", type=click.IntRange(min=1), help="Process at most this many inputs for each table."
+)
 @click.option(
     "--on-change",
     type=click.Choice(get_args(OnChange)),
-    help="If another pipeline wrote the table: refuse the job, accept it if a replay finds no "
+    help="If another pipeline wrote a table: refuse the job, accept it if a replay finds no "
     "difference, replace the old outcomes, or keep them.  [default: as in write_delta]",
 )
 @click.option(
     "--priority", type=int, help="Workers go to the jobs with the highest priority.  [default: 0]"
+)
+@click.option(
+    "--requirements",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    metavar="FILE",
+    help="Install these packages on the workers for this job.",
+)
+@click.option(
+    "--watch",
+    "watch_s",
+    type=click.FloatRange(min=0, min_open=True),
+    metavar="SECONDS",
+    help="Keep running, and look for new and changed inputs at this interval.",
 )
 @options.no_tls_option
 @click.option("--workers", type=click.IntRange(min=1), help="Local workers.  [default: 1]")
@@ -99,9 +126,12 @@ def run_pipeline(
     address: str | None,
     detach: bool,
     dry_run: bool,
+    table_uris: tuple[str, ...],
     limit: int | None,
     on_change: OnChange | None,
     priority: int | None,
+    requirements: Path | None,
+    watch_s: float | None,
     no_tls: bool,
     retry_errors: bool = False,
     **cluster_options: Any,
@@ -116,6 +146,7 @@ def run_pipeline(
     cluster_options = {
         name: value for name, value in cluster_options.items() if value not in _UNSET_VALUES
     }
+    requirements = requirements and requirements.absolute()  # The file may change the directory.
     if detach and not address:
         raise click.UsageError("--detach needs --address: a local cluster ends with this command")
     if address and cluster_options:
@@ -126,11 +157,13 @@ def run_pipeline(
 
     def run_job(loaded: LoadedPipeline) -> None:
         pipeline, file_options = loaded
-        pipeline = replace(pipeline, on_change=on_change or pipeline.on_change)
+        pipeline = select_tables(pipeline, table_uris, on_change)
         file_priority = file_options.pop("priority", 0)
         job_options: dict[str, Any] = {
             "limit": limit or file_options.get("limit"),
             "retry_errors": retry_errors or file_options.get("retry_errors", False),
+            "requirements": requirements or file_options.get("requirements"),
+            "watch_s": watch_s or file_options.get("watch_s"),
         }
         if dry_run:
             print_dry_run(pipeline.build_job_spec(**job_options, include_modules=bool(address)))

@@ -7,38 +7,64 @@ import json
 import sys
 import tempfile
 import textwrap
+from collections.abc import Callable
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
 import click
 
 from headrace.cli import options
-from headrace.cli.pipeline_file import PipelineCommand, load_pipeline
+from headrace.cli.pipeline_file import (
+    SCRIPT_ARGUMENTS_KEY,
+    PipelineCommand,
+    TableCommand,
+    load_pipeline,
+)
 from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
 from headrace.client.client import Client
-from headrace.client.output import print_notice
-from headrace.errors import ConfigurationError
-from headrace.protocol.messages.job import Compaction, Deletion, JobSpec, StageSpec
+from headrace.client.output import escape_control_characters, print_notice
+from headrace.errors import ConfigurationError, HeadraceError
+from headrace.protocol.messages.job import Compaction, Deletion, JobSpec, StageSpec, TableSpec
 from headrace.protocol.messages.source import ItemSource, ManifestSource, SourceSpec
 from headrace.protocol.messages.status import JobStatus
-from headrace.storage.uri import normalize_uri, redact_input_id
+from headrace.storage.uri import normalize_uri, redact_input_id, redact_text
 
 
 class _Target(NamedTuple):
-    """A table and, if a pipeline file named it, the inputs that it must cover."""
+    """Tables and, if a pipeline file named them, the inputs that they must cover."""
 
-    table_uri: str
+    table_uris: list[str]
     source: SourceSpec | None
 
 
-def _convert_target(_: click.Context, __: click.Parameter, value: str) -> _Target:
+def _convert_target(context: click.Context, __: click.Parameter, value: str) -> _Target:
     if not (value.endswith(".py") and Path(value).is_file()):
-        return _Target(normalize_uri(value), None)
-    pipeline = load_pipeline(Path(value)).pipeline
-    if pipeline.table_uri is None:
+        return _Target([normalize_uri(value)], None)
+    pipeline = load_pipeline(Path(value), context.meta.get(SCRIPT_ARGUMENTS_KEY, ())).pipeline
+    if not (table_uris := [item.table_uri for item in pipeline.pipelines if item.table_uri]):
         raise ConfigurationError(f"the pipeline in {value} does not end with .write_delta(uri)")
-    return _Target(pipeline.table_uri, pipeline.source)
+    return _Target(table_uris, pipeline.source)
+
+
+def _process_tables(
+    target: _Target, process_table: Callable[[str], ExitCode | None], *, has_headings: bool = True
+) -> None:
+    """Exit with the worst code of any table. An error in one of several does not stop the rest."""
+    if len(target.table_uris) == 1:
+        sys.exit(process_table(target.table_uris[0]))
+    exit_codes = set()
+    for index, table_uri in enumerate(target.table_uris):
+        if has_headings:
+            print_text("\n" * bool(index) + f"Table {redact_text(table_uri)}")
+        try:
+            exit_codes.add(process_table(table_uri))
+        except (HeadraceError, click.ClickException) as error:
+            click.echo(escape_control_characters(f"Error: {error}"), err=True)
+            exit_codes.add(ExitCode.FAILURE)
+    has_failed, has_entries = ExitCode.FAILURE in exit_codes, ExitCode.ERROR_ENTRIES in exit_codes
+    sys.exit(choose_exit_code(has_failed=has_failed, error_count=has_entries))
 
 
 _target_argument = click.argument("target", metavar="TABLE|PIPELINE_FILE", callback=_convert_target)
@@ -55,7 +81,7 @@ def _run_maintenance_job(
     spec = JobSpec(
         source=ItemSource([], [], []),
         stages=[StageSpec(name="write", kind="write")],
-        table_uri=table_uri.rstrip("/"),
+        tables=[TableSpec(uri=table_uri.rstrip("/"))],
         maintenance=operation,
     )
     job = Client(address, use_tls=not no_tls).submit_spec(spec)
@@ -64,19 +90,31 @@ def _run_maintenance_job(
         return job.wait()
 
 
-@click.command("errors")
+@click.command("errors", cls=TableCommand)
 @_target_argument
 @click.option("--traceback", "show_traceback", is_flag=True, help="Add a traceback to each cause.")
 @click.option("--json", "as_json", is_flag=True, help="Print all entries, with unredacted ids.")
 def show_errors(target: _Target, show_traceback: bool, as_json: bool) -> None:
     """List a table's error entries, grouped by cause."""
-    from headrace.table.reading.inspection import TableSnapshot, group_errors
-
     if as_json:
-        for entry in TableSnapshot(target.table_uri).iterate_error_entries():
-            click.echo(json.dumps(entry))
-        return
-    groups = group_errors(target.table_uri)
+        print_table = partial(_print_error_entries, names_table=len(target.table_uris) > 1)
+    else:
+        print_table = partial(_print_error_groups, show_traceback=show_traceback)
+    _process_tables(target, print_table, has_headings=not as_json)
+
+
+def _print_error_entries(table_uri: str, names_table: bool) -> None:
+    from headrace.table.reading.inspection import TableSnapshot
+
+    table_field = {"table": redact_text(table_uri)} if names_table else {}
+    for entry in TableSnapshot(table_uri).iterate_error_entries():
+        click.echo(json.dumps({**table_field, **entry}))
+
+
+def _print_error_groups(table_uri: str, show_traceback: bool) -> None:
+    from headrace.table.reading.inspection import group_errors
+
+    groups = group_errors(table_uri)
     print_text(f"Error entries: {sum(group.entry_count for group in groups):,}")
     for group in groups:
         input_ids = ", ".join(map(repr, map(redact_input_id, group.example_ids)))
@@ -87,7 +125,7 @@ def show_errors(target: _Target, show_traceback: bool, as_json: bool) -> None:
         print_text(textwrap.indent("\n".join(details).rstrip(), "  "))
 
 
-@click.command("verify")
+@click.command("verify", cls=TableCommand)
 @_target_argument
 @click.option("--manifest", "manifests", metavar="URI", multiple=True, help="The expected inputs.")
 @click.option("--id-column", help="The id column of --manifest.  [default: --uri-column]")
@@ -112,7 +150,7 @@ def verify_output(
     source = target.source
     if manifests:
         source = ManifestSource([normalize_uri(uri) for uri in manifests], id_column, uri_column)
-    sys.exit(audit_table(target.table_uri, source, scratch))
+    _process_tables(target, lambda table_uri: audit_table(table_uri, source, scratch))
 
 
 def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None = None) -> ExitCode:
@@ -172,24 +210,29 @@ def delete_rows(
     address: str | None,
     no_tls: bool,
 ) -> None:
-    """Remove the rows and error entries of inputs, in one commit.
+    """Remove the rows and error entries of inputs, in one commit for each table.
 
     A job that is writing the table fails, and must be submitted again. `headrace vacuum` erases the
     rows from the files of earlier versions.
 
     Ids without an outcome are listed, and the exit code is then 1. The others are still deleted.
     """
-    from headrace.table.commit.deletion import delete_locally, describe_deletion
-
     if not input_ids and id_file is None:
         raise click.UsageError("expected an INPUT_ID or --ids-from")
     unique_ids = sorted({*input_ids, *(line.removesuffix("\n") for line in id_file or ())} - {""})
+    _process_tables(target, lambda uri: _delete_ids(uri, unique_ids, missing_ok, address, no_tls))
+
+
+def _delete_ids(
+    table_uri: str, input_ids: list[str], missing_ok: bool, address: str | None, no_tls: bool
+) -> None:
+    from headrace.table.commit.deletion import delete_locally, describe_deletion
+
     if address:
-        status = _run_maintenance_job(target.table_uri, Deletion(unique_ids), address, no_tls)
+        status = _run_maintenance_job(table_uri, Deletion(input_ids), address, no_tls)
         message, unknown_ids = status.message, status.unknown_input_ids
     else:
-        deleted_ids = delete_locally(target.table_uri, unique_ids)
-        message, unknown_ids = describe_deletion(unique_ids, deleted_ids)
+        message, unknown_ids = describe_deletion(input_ids, delete_locally(table_uri, input_ids))
     print_text(message)
     for input_id in unknown_ids:
         print_text(f"  {redact_input_id(input_id)!r}")
@@ -200,7 +243,7 @@ def delete_rows(
         )
 
 
-@click.command("compact")
+@click.command("compact", cls=TableCommand)
 @_target_argument
 @click.option(
     "--target-size",
@@ -216,16 +259,20 @@ def compact_files(target: _Target, target_size: int, address: str | None, no_tls
     """Merge a table's small files. It is safe during a job."""
     if target_size == 0:
         raise click.BadParameter("expected a positive size", param_hint="--target-size")
-    if address:
-        status = _run_maintenance_job(target.table_uri, Compaction(target_size), address, no_tls)
-        print_text(status.message)
-    else:
-        from headrace.table.maintenance.compaction import compact_table
 
-        print_text(str(compact_table(target.table_uri, target_size_bytes=target_size)))
+    def compact_one_table(table_uri: str) -> None:
+        if address:
+            status = _run_maintenance_job(table_uri, Compaction(target_size), address, no_tls)
+            print_text(status.message)
+        else:
+            from headrace.table.maintenance.compaction import compact_table
+
+            print_text(str(compact_table(table_uri, target_size_bytes=target_size)))
+
+    _process_tables(target, compact_one_table)
 
 
-@click.command("vacuum")
+@click.command("vacuum", cls=TableCommand)
 @_target_argument
 @click.option(
     "--retention-hours",
@@ -238,8 +285,11 @@ def vacuum_files(target: _Target, retention_hours: int, dry_run: bool) -> None:
     """Delete a table's unused files. It is safe during a job."""
     from headrace.table.maintenance.vacuum import vacuum_table
 
-    paths = vacuum_table(target.table_uri, retention_hours=retention_hours, dry_run=dry_run)
-    if dry_run:
-        for path in paths:
-            print_text(path)
-    print_text(f"{'Would delete' if dry_run else 'Deleted'} {len(paths):,} files.")
+    def vacuum_one_table(table_uri: str) -> None:
+        paths = vacuum_table(table_uri, retention_hours=retention_hours, dry_run=dry_run)
+        if dry_run:
+            for path in paths:
+                print_text(path)
+        print_text(f"{'Would delete' if dry_run else 'Deleted'} {len(paths):,} files.")
+
+    _process_tables(target, vacuum_one_table)

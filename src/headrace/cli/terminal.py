@@ -7,6 +7,7 @@ from enum import IntEnum
 import click
 
 from headrace.client.output import escape_control_characters
+from headrace.protocol.messages.status import JobStatus
 
 
 class ExitCode(IntEnum):
@@ -23,6 +24,11 @@ def choose_exit_code(*, has_failed: bool, error_count: int) -> ExitCode:
     if has_failed:
         return ExitCode.FAILURE
     return ExitCode.ERROR_ENTRIES if error_count else ExitCode.SUCCESS
+
+
+def list_tables_with_errors(status: JobStatus) -> list[str]:
+    """Return the URIs of the tables in which a job's inputs have entries, new or earlier ones."""
+    return [uri for uri, t in status.tables.items() if t.error_count or t.skipped_error_count]
 
 
 def print_text(text: str) -> None:

@@ -18,7 +18,8 @@ from headrace.protocol.transport.address import ADDRESS_VARIABLE, DEFAULT_ADDRES
 from headrace.protocol.transport.security import Security, read_token
 
 if TYPE_CHECKING:
-    from headrace.pipeline.builder import Pipeline
+    from headrace.pipeline.requirements import RequirementsOption
+    from headrace.pipeline.runnable import RunnablePipeline
 
 _MIN_POLL_INTERVAL_S = 0.02
 _MAX_POLL_INTERVAL_S = 0.5
@@ -62,11 +63,13 @@ class Client:
 
     def submit(
         self,
-        pipeline: "Pipeline",
+        pipeline: "RunnablePipeline",
         *,
         limit: int | None = None,
         retry_errors: bool = False,
         priority: int = 0,
+        requirements: "RequirementsOption" = None,
+        watch_s: float | None = None,
     ) -> Job:
         """Queue `pipeline`. Inputs that already have an outcome in its table are skipped.
 
@@ -75,12 +78,22 @@ class Client:
             retry_errors: Also process the inputs that have an error entry.
             priority: Workers go to the jobs with the highest priority that can use them. Jobs
                 with equal priority get equal shares.
+            requirements: The path of a requirements file, or its lines. Each worker installs them
+                for this job, over its own packages.
+            watch_s: Keep the job open until it is cancelled, and look for new and changed inputs
+                at this interval in seconds.
 
         Raises:
             StorageError: The manifest or the table was unavailable for `reconnect_timeout_s`. The
                 job does not run.
         """
-        spec = pipeline.build_job_spec(limit=limit, retry_errors=retry_errors, priority=priority)
+        spec = pipeline.build_job_spec(
+            limit=limit,
+            retry_errors=retry_errors,
+            priority=priority,
+            requirements=requirements,
+            watch_s=watch_s,
+        )
         return self.submit_spec(spec)
 
     def submit_spec(self, spec: JobSpec) -> Job:

@@ -1,6 +1,7 @@
 """The client's handle on one job."""
 
 import math
+import re
 import time
 from collections.abc import Callable
 from typing import TypeVar
@@ -13,7 +14,8 @@ from headrace.errors import (
     JobFailedError,
     StorageError,
 )
-from headrace.protocol.fingerprint_parts import reveal_keys
+from headrace.protocol.fingerprint_components import reveal_keys
+from headrace.protocol.messages.profile import ProfileStage, StackSamples
 from headrace.protocol.messages.requests import (
     CancelJob,
     GetHistory,
@@ -86,9 +88,10 @@ class Job:
             if status.has_ended:
                 raise JobFailedError(_describe_failure(status))
             is_logged = any(status.message in record.text for record in reply.logs)
-            if status.message and status.message != previous_message and not is_logged:
+            message = re.sub(r"\d+ s\b", "", status.message)  # Ignore a duration that grows.
+            if message and message != previous_message and not is_logged:
                 on_log(LogRecord(text=status.message))
-            previous_message = status.message
+            previous_message = message
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"job {self.job_id} is still {status.state} after {timeout_s} s")
 
@@ -103,6 +106,11 @@ class Job:
     def get_history(self) -> JobHistory:
         """Return the job's events, and each worker's peak memory."""
         return self._check_reply(self._rpc.send_request(GetHistory(self.job_id)), JobHistory)
+
+    def sample_stacks(self, stage_name: str, duration_s: int, worker_id: str = "") -> StackSamples:
+        """Return what `headrace profile` draws, or raise `ConfigurationError` with the obstacle."""
+        request = ProfileStage(self.job_id, stage_name, duration_s, worker_id)
+        return self._check_reply(self._rpc.send_request(request), StackSamples)
 
     def cancel(self) -> JobStatus:
         """Stop the job. What it has committed stays in the table.

@@ -10,19 +10,22 @@ import sys
 import sysconfig
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Literal, Self
 
 from headrace.client import machine
 from headrace.client.client import Client
 from headrace.client.job import Job
 from headrace.client.process import NodeProcess, stop_processes
+from headrace.client.workers import start_workers
 from headrace.errors import ConfigurationError, JobFailedError, StorageError
 from headrace.pipeline.stage import validate_count, validate_resources
 from headrace.protocol.messages.job import JobSpec, StageSpec
 from headrace.protocol.transport.address import DEFAULT_HOST, format_address, parse_address
-from headrace.protocol.transport.security import TOKEN_VARIABLE
+from headrace.protocol.transport.security import TOKEN_VARIABLE, Security
 from headrace.storage.backends.local import create_directory
 from headrace.units import parse_size
+from headrace.worker.runtime.options import WorkerOptions
 
 logger = logging.getLogger(__name__)
 
@@ -71,18 +74,6 @@ class LocalCluster:
         resources = validate_resources(resources)
         if workers * parse_size(memory) > machine.detect_memory_bytes():
             logger.warning("the budgets exceed the memory of this machine or container")
-        gpu_count = int(resources.get("gpu", 0))
-        gpus = machine.select_gpus(gpu_count * workers)
-        worker_options = [
-            f"--memory={parse_size(memory)}",
-            f"--cpus={validate_count('cpus', cpus)}",
-            f"--memory-enforcement={memory_enforcement}",
-            *(f"--resource={name}={count}" for name, count in resources.items()),
-        ]
-        if scratch is not None:
-            worker_options.append(f"--scratch={os.fspath(scratch)}")
-        if scratch_limit is not None:
-            worker_options.append(f"--scratch-limit={parse_size(scratch_limit)}")
 
         self.token = token or secrets.token_hex(32)
         self._processes: list[NodeProcess] = []
@@ -94,16 +85,24 @@ class LocalCluster:
             self.client: Client = _LocalClient(
                 self.address, token=self.token, use_tls=use_tls, health_check=self.check_health
             )
-            commands = [["coordinator", f"--listen={format_address(host, port)}"]]
-            commands += [["worker", f"--coordinator={self.address}", *worker_options]] * workers
+            worker_options = WorkerOptions(
+                coordinator_address=self.address,
+                security=Security(self.token, use_tls),
+                memory_bytes=parse_size(memory),
+                cpu_count=validate_count("cpus", cpus),
+                resources=dict(resources),
+                memory_enforcement=memory_enforcement,
+                scratch_directory=None if scratch is None else Path(scratch),
+                scratch_limit_bytes=None if scratch_limit is None else parse_size(scratch_limit),
+            )
+            arguments = ["coordinator", f"--listen={format_address(host, port)}"]
+            arguments += [] if use_tls else ["--no-tls"]
             environment = _build_environment(self.token, show_logs)
             cleanup.callback(stop_processes, self._processes)
-            for index, command in enumerate(commands):
-                arguments = command if use_tls else [*command, "--no-tls"]
-                if index and gpus:
-                    own_gpus = gpus[(index - 1) * gpu_count : index * gpu_count]
-                    environment["CUDA_VISIBLE_DEVICES"] = ",".join(own_gpus)
-                self._processes.append(NodeProcess(arguments, environment, show_logs=show_logs))
+            self._processes.append(NodeProcess(arguments, environment, show_logs=show_logs))
+            self._processes.extend(
+                start_workers([worker_options] * workers, environment, show_logs=show_logs)
+            )
             self.client.wait_for_workers(workers)
             self._has_started = True
             self._cleanup = cleanup.pop_all()

@@ -5,6 +5,7 @@ import itertools
 import logging
 import math
 import os
+import re
 from pathlib import Path
 
 from headrace.errors import ConfigurationError
@@ -27,6 +28,21 @@ def detect_cpu_count(root: Path = Path("/")) -> int:
             case [quota, period]:
                 counts.append(math.ceil(quota / period))
     return min(counts)
+
+
+def list_cpus_by_locality(root: Path = Path("/")) -> list[int]:
+    """Return the CPU affinity mask, ordered by NUMA node and then by physical core."""
+
+    def read_location(cpu_id: int) -> tuple[list[int], int, int]:
+        directory = root / f"sys/devices/system/cpu/cpu{cpu_id}"
+        node_ids = [int(path.name.removeprefix("node")) for path in directory.glob("node[0-9]*")]
+        first_sibling_id = cpu_id
+        with contextlib.suppress(OSError, ValueError):
+            siblings = (directory / "topology/thread_siblings_list").read_text()
+            first_sibling_id = int(re.split("[,-]", siblings)[0])
+        return node_ids, first_sibling_id, cpu_id
+
+    return sorted(os.sched_getaffinity(0), key=read_location)
 
 
 def detect_memory_bytes(root: Path = Path("/")) -> int:

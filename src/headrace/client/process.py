@@ -1,4 +1,4 @@
-"""The processes of a local cluster, which never outlive the process that started them."""
+"""The processes of a local cluster or a split worker, which never outlive their parent."""
 
 import contextlib
 import os
@@ -16,11 +16,24 @@ _MAX_REPORTED_LOG_BYTES = 4096
 
 
 class NodeProcess:
-    """A coordinator or worker. Unless `show_logs`, its output is kept only to explain its exit."""
+    """A coordinator or worker.
+
+    Args:
+        show_logs: Share this process's stderr. Otherwise the output only explains the exit.
+        is_attached: Share this process's stdout and process group, as a part of one command.
+            Otherwise Ctrl-C reaches only this process, which then stops the cluster.
+    """
 
     def __init__(
-        self, arguments: Sequence[str], environment: Mapping[str, str], *, show_logs: bool
+        self,
+        arguments: Sequence[str],
+        environment: Mapping[str, str],
+        *,
+        show_logs: bool,
+        is_attached: bool = False,
+        pass_fds: Sequence[int] = (),
     ) -> None:
+        self._kill = os.kill if is_attached else os.killpg
         self._role = arguments[0]
         self._log_file = tempfile.TemporaryFile()  # noqa: SIM115 (closed by `close`)
         # -P keeps files in the working directory from shadowing the engine's dependencies.
@@ -29,10 +42,10 @@ class NodeProcess:
             [*command, "--parent-pid", str(os.getpid())],
             env=environment,
             stdin=subprocess.DEVNULL,
-            stdout=subprocess.DEVNULL,
+            stdout=None if is_attached else subprocess.DEVNULL,
             stderr=None if show_logs else self._log_file,
-            # Ctrl-C reaches only the parent, which then stops the cluster.
-            start_new_session=True,
+            start_new_session=not is_attached,
+            pass_fds=pass_fds,
         )
 
     def describe_exit(self) -> str | None:
@@ -47,9 +60,9 @@ class NodeProcess:
         return ": ".join(filter(None, (summary, output.strip().removeprefix("Error: "))))
 
     def close(self) -> None:
-        """Kill the process group if the process still runs, and release the log."""
+        """Kill the process and any group of its own if it still runs, and release the log."""
         if self.popen.poll() is None:
-            os.killpg(self.popen.pid, signal.SIGKILL)
+            self._kill(self.popen.pid, signal.SIGKILL)
             self.popen.wait()
         self._log_file.close()
 

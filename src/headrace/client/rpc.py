@@ -11,6 +11,7 @@ from headrace.errors import (
     AuthenticationError,
     ConfigurationError,
     CoordinatorUnreachableError,
+    ProtocolError,
     StorageError,
 )
 from headrace.protocol.messages.requests import (
@@ -19,8 +20,10 @@ from headrace.protocol.messages.requests import (
     Request,
     RequestRefused,
     SubmissionNotice,
+    SubmitJob,
     Term,
 )
+from headrace.protocol.release import get_release
 from headrace.protocol.transport.address import parse_address, split_addresses
 from headrace.protocol.transport.blocking import BlockingChannel
 from headrace.protocol.transport.framing import KEEPALIVE_INTERVAL_S, MAX_SILENT_INTERVALS
@@ -90,7 +93,8 @@ class RpcClient:
         return self._exchange_messages(endpoints[0], request)
 
     def _exchange_messages(self, endpoint: tuple[str, int], request: Request) -> Reply:
-        with self._open_channel(endpoint, HANDSHAKE_TIMEOUT_S) as channel:
+        is_submission = isinstance(request, SubmitJob)
+        with self._open_channel(endpoint, HANDSHAKE_TIMEOUT_S, is_submission) as channel:
             channel.send(request)
             next_probe_s = 0.0
             while isinstance(reply := _receive_reply(channel), LeaseNotice | SubmissionNotice):
@@ -118,13 +122,23 @@ class RpcClient:
 
     @contextmanager
     def _open_channel(
-        self, endpoint: tuple[str, int], timeout_s: float
+        self, endpoint: tuple[str, int], timeout_s: float, is_submission: bool = False
     ) -> Iterator[BlockingChannel]:
         sock = socket.create_connection(endpoint, timeout_s)
         handshake = Handshake(sock, self._security, is_server=False)
         try:
             handshake.run_blocking()
+            # The coordinator would ignore the options of a job that it does not know.
+            if handshake.has_other_protocol and is_submission:
+                raise ProtocolError("a job cannot be submitted")
             yield BlockingChannel(handshake.sock, Reply | LeaseNotice | Term)
+        except ProtocolError as error:
+            if not handshake.has_other_protocol:
+                raise
+            raise AuthenticationError(
+                f"the coordinator at {self._address} has another protocol version than this client "
+                f"of release {get_release()} ({error}): install the same Headrace release on both"
+            ) from None
         finally:
             handshake.sock.close()
 

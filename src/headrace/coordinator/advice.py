@@ -25,7 +25,7 @@ GainTotals = dict[tuple[int, str], float]
 
 _HEARTBEAT_COUNT, _SUPERVISOR_BUSY = (-1, "heartbeats"), (-1, "supervisor_busy")
 _WRITER_COUNT, _WRITER_COMPUTING = (-1, "writers"), (-1, "writer_computing")
-_SPLIT_ADVICE = "run several workers on each machine, and divide its cores and memory among them"
+_SPLIT_ADVICE = "run several workers on each machine, with `worker --split` or `run --workers`"
 _STORE_ADVICE = (
     "the writers wait for the output store or their scratch disk, so add bandwidth or workers"
 )
@@ -119,7 +119,8 @@ def describe_bottleneck(
             advice = _STORE_ADVICE
         elif not lacks_cores:
             advice = f"each worker has one writer, which encodes on one core, so {_SPLIT_ADVICE}"
-    if means.get("idle_cores", 0) >= 1:
+    # Beside the advice to add a core, idle cores would read as a contradiction.
+    if means.get("idle_cores", 0) >= 1 and _CORE not in advice:
         advice += f". It leaves {means['idle_cores']:.1f} cores of each worker idle"
     return f"Stage {spec.name!r} is the bottleneck, with executors {busy_share:.0%} busy: {advice}."
 

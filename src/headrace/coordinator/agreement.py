@@ -6,19 +6,28 @@ rest of the job. See journal/observed-files.md and journal/cluster-majority.md.
 
 import math
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from headrace.coordinator.commands import Outbox
+from headrace.coordinator.logs import name_table
+from headrace.coordinator.observation_records import ObservationRecord
 from headrace.coordinator.scheduling.electorate import (
     Electorate,
     OutsideVoters,
     count_missing_votes,
 )
 from headrace.coordinator.scheduling.membership import Membership
-from headrace.protocol.messages.control import ReportObservations, UpdateObservations
+from headrace.coordinator.survey import Survey
+from headrace.coordinator.write_polls import WritePolls
+from headrace.protocol.messages.control import (
+    ReportObservations,
+    ReportSurvey,
+    SurveyObservations,
+    UpdateObservations,
+)
 from headrace.protocol.messages.job import JobSpec, WorkerSpec
 from headrace.protocol.messages.observation import (
     GATE_CONSTRUCTION,
@@ -27,7 +36,6 @@ from headrace.protocol.messages.observation import (
     ObservationKey,
     find_changed_file,
     get_file_limit,
-    is_volatile,
 )
 from headrace.table.commit.pipelines import build_file_refusal, describe_volatile_remedy
 
@@ -47,11 +55,15 @@ class _Ballot:
     """The votes on one key. It is open once the stage's workers have been asked."""
 
     proposal: Observation
+    # The record with which the votes are compared, and whether its table refuses another value.
+    recorded: Observation | None = None
+    refuses_changes: bool = False
     groups: list[_Group] = field(default_factory=list)
     awaited_ids: set[str] = field(default_factory=set)
     deadline_s: float | None = None
     # The job has needed the votes of other jobs' workers, and keeps its own until the decision.
     is_borrowing: bool = False
+    survey: Survey | None = None
 
     def count_voters(self) -> int:
         """Return how many members of the job have voted or are awaited."""
@@ -76,14 +88,10 @@ class _Ballot:
 
 
 class Agreement:
-    """Call `advance` after each event.
+    """Call `advance` after each event. `records` are those of the tables that have work.
 
     Attributes:
         fault: Set if the job must fail with this message.
-        change: Set if a file differs from the table's record and `on_change` is "reprocess". All
-            outcomes must then be invalidated, and the run opened again.
-        has_volatile_change: A stage has opened a volatile file that is not as it was for the first
-            rows of the table.
         missing_voter_counts: For each stage index with a ballot that borrows workers: how many more
             must join the job.
     """
@@ -92,38 +100,49 @@ class Agreement:
         self,
         run_id: str,
         spec: JobSpec,
-        recorded: list[Observation],
+        records: list[ObservationRecord],
         membership: Membership,
         outbox: Outbox,
         *,
-        job_id: str = "",
         electorate: Electorate | None = None,
     ) -> None:
-        self.fault = self.change = ""
-        self.has_volatile_change = False
+        self.fault = ""
         self.missing_voter_counts: dict[int, int] = {}
         self._run_id = run_id
-        self._job_id = job_id
         self._electorate = electorate or Electorate()
         # By stage index, for the duration of one `advance`.
         self._outside_voters: dict[int, OutsideVoters] = {}
         self._spec = spec
         self._membership = membership
         self._outbox = outbox
-        self._recorded = {item.key: self._remove_volatile_files(item) for item in recorded}
+        self._records = records
+        self._recorded = {key: item for record in records for key, item in record.recorded.items()}
         # Under an earlier coordinator, this job has committed rows from these.
-        self._accepted = {
-            key: item
-            for key, item in self._recorded.items()
-            if job_id and item.job_id == job_id and item.kind != "volatile"
+        self._accepted = {item.key: item for record in records for item in record.own_observations}
+        # Those that contradict another table, which may have had no work then. The first report
+        # accepts or refuses each, because only a worker knows the path of a file.
+        self._resumed = {
+            key: self._accepted.pop(key)
+            for key, item in list(self._accepted.items())
+            if any(record.has_other_value(item) for record in records)
         }
-        self._volatile_files: dict[ObservationKey, Observation] = {}
+        for record in records:
+            record.accepted = self._accepted
         self._ballots: dict[ObservationKey, _Ballot] = {}
         # The workers that have the run, also those that drain.
         self._workers: dict[str, WorkerSpec] = {}
         self._worker_faults: dict[str, str] = {}
         # The keys that were accepted or narrowed since the last `advance`.
         self._unsent_keys: set[ObservationKey] = set()
+        # The first value of each undecided key that had a survey. An answer names only the key.
+        self._survey_values: dict[ObservationKey, Observation] = {}
+        # By worker id, for the duration of one `advance`: the values that it is asked about.
+        self._surveyed: defaultdict[str, list[Observation]] = defaultdict(list)
+        self._write_polls = WritePolls(run_id, outbox.send_message, VOTE_TIMEOUT_S)
+
+    @property
+    def _is_stopped(self) -> bool:
+        return bool(self.fault) or any(record.change for record in self._records)
 
     def add_worker(self, spec: WorkerSpec) -> None:
         worker_id = spec.worker_id
@@ -136,52 +155,79 @@ class Agreement:
                 if ballot.is_borrowing:
                     ballot.deadline_s = math.inf  # The next `advance` restarts the timeout.
                 queries.append(replace(ballot.proposal, files=()))
-        recorded = [item for item in self._recorded.values() if item.kind == "file"]
+        items = (item for record in self._records for item in record.recorded.values())
+        recorded = list({(i.key, i.value): i for i in items if i.kind == "file"}.values())
         self._send_update(worker_id, recorded, list(self._accepted.values()), queries)
+        self._write_polls.add_worker(worker_id)
 
     def remove_worker(self, worker_id: str) -> None:
         self._workers.pop(worker_id, None)
+        self._write_polls.remove_worker(worker_id)
         for ballot in self._ballots.values():
             ballot.remove_worker(worker_id)
 
     def handle_report(self, worker_id: str, report: ReportObservations) -> None:
+        self._write_polls.handle_report(worker_id, report, self._workers)
         for observation in report.accepted:
-            # Rows may have been computed from it, so no vote can change it.
-            if observation.key not in self._accepted:
-                self._accept(observation)
+            accepted = self._accepted.get(key := observation.key)
+            if accepted is None or observation.revision > accepted.revision:
+                if key not in self._resumed:
+                    self._accept(observation)  # Rows may come from it, so no vote can change it.
+            elif observation.revision < accepted.revision or key in self._ballots:
+                continue  # The worker has not opened the file since it changed with its input.
             self._add_vote(worker_id, observation)
         for key in report.abstentions:
             if key in self._ballots:
                 self._ballots[key].awaited_ids.discard(worker_id)
         for observation in report.observed:
             if observation.kind == "volatile":
-                self._add_volatile_file(observation)
+                for record in self._records:
+                    record.add_volatile_file(observation)
             else:
+                self._propose_changed_input_file(observation)
                 self._add_vote(worker_id, observation)
+
+    def contradicts_input_file(self, observation: Observation) -> bool:
+        """Return whether a file of a single input has changed without a new attempt at that."""
+        known = self._accepted.get(observation.key) or self._recorded.get(observation.key)
+        if not (known and known.readers) or known.agrees_with(observation):
+            return False
+        return self._is_binding(known, observation)
+
+    def handle_survey_report(self, worker_id: str, report: ReportSurvey) -> None:
+        for key, answer in report.answers:
+            if (ballot := self._ballots.get(key)) and ballot.survey:
+                ballot.survey.record_answer(worker_id, answer)
 
     def advance(self, time_s: float) -> None:
         """Decide the ballots that can be decided, and send the results and the new queries."""
         self.missing_voter_counts.clear()
         self._outside_voters.clear()
-        if self.fault or self.change or not (self._ballots or self._unsent_keys):
+        self._write_polls.advance(time_s)
+        if self._is_stopped or not (self._ballots or self._unsent_keys):
             return
-        queries = self._open_ballots(time_s)
+        ballots = self._open_ballots(time_s)
         for ballot in list(self._ballots.values()):
             if ballot.deadline_s is not None:
                 if ballot.deadline_s == math.inf:
                     ballot.deadline_s = time_s + VOTE_TIMEOUT_S
                 elif time_s >= ballot.deadline_s:
                     ballot.awaited_ids.clear()
-                self._decide_ballot(ballot)
-        if self.fault or self.change:
+                self._decide_ballot(ballot, time_s)
+        while self._surveyed:
+            worker_id, observations = self._surveyed.popitem()
+            self._outbox.send_message(worker_id, SurveyObservations(self._run_id, observations))
+        if self._is_stopped:
             return
         accepted = [self._accepted[key] for key in sorted(self._unsent_keys)]
         self._unsent_keys.clear()
-        queries = [ballot for ballot in queries if ballot.proposal.key in self._ballots]
+        queries = [
+            (replace(ballot.proposal, files=()), ballot.awaited_ids)
+            for ballot in ballots
+            if ballot.proposal.key in self._ballots
+        ]
         for worker_id in self._workers if accepted or queries else ():
-            own_queries = [
-                replace(b.proposal, files=()) for b in queries if worker_id in b.awaited_ids
-            ]
+            own_queries = [query for query, awaited_ids in queries if worker_id in awaited_ids]
             self._send_update(worker_id, [], accepted, own_queries)
 
     def take_worker_faults(self) -> list[tuple[WorkerSpec, str]]:
@@ -191,23 +237,41 @@ class Agreement:
             (self._workers[key], fault) for key, fault in faults.items() if key in self._workers
         ]
 
-    def list_observations(self) -> list[Observation]:
-        """Return what the table must record no later than the rows that have been reported."""
-        accepted = (replace(item, job_id=self._job_id) for item in self._accepted.values())
-        return [*accepted, *self._volatile_files.values()]
-
     def _add_vote(self, worker_id: str, observation: Observation) -> None:
-        if (accepted := self._accepted.get(observation.key)) is None:
-            if observation.key not in self._ballots and (
-                gate := self._get_gate_record(observation)
-            ):
-                self._ballots.setdefault(gate.key, _Ballot(gate))
-            ballot = self._ballots.setdefault(observation.key, _Ballot(observation))
-            ballot.add_vote(worker_id, observation)
+        if resumed := self._resumed.pop(observation.key, None):
+            name, path = observation.name, observation.volatile_path
+            self._accept(replace(resumed, name=name, volatile_path=path))
+        accepted = self._accepted.get(observation.key)
+        if accepted is None or observation.key in self._ballots:
+            if observation.key not in self._ballots:
+                if (gate := self._get_gate_record(observation)) and gate.key not in self._ballots:
+                    self._ballots[gate.key] = self._build_ballot(gate)
+                self._ballots[observation.key] = self._build_ballot(observation)
+            self._ballots[observation.key].add_vote(worker_id, observation)
         elif not accepted.agrees_with(observation):
             self._worker_faults.setdefault(worker_id, self._describe_fault(observation, accepted))
         elif (narrowed := _narrow_readers(accepted, observation)) != accepted:
             self._accept(narrowed)
+
+    def _propose_changed_input_file(self, observation: Observation) -> None:
+        """With `watch_s`, a file that only one input reads may change with it during the job.
+
+        The accepted value holds until the ballot has a winner.
+        """
+        accepted = self._accepted.get(observation.key)
+        if not (self._spec.watch_s and accepted and accepted.kind == "file"):
+            return
+        if not (accepted.agrees_with(observation) or self._is_binding(accepted, observation)):
+            proposal = _narrow_readers(observation, accepted)
+            self._ballots.setdefault(observation.key, self._build_ballot(proposal))
+
+    def _build_ballot(self, proposal: Observation) -> _Ballot:
+        """The reference is a table that compares all of `proposal`, preferably one that refuses."""
+        for record in sorted(self._records, key=_refuses_changes, reverse=True):
+            recorded = record.find_reference(proposal)
+            if recorded and record.remove_volatile_files(proposal) == proposal:
+                return _Ballot(proposal, recorded, _refuses_changes(record))
+        return _Ballot(proposal)
 
     def _get_gate_record(self, observation: Observation) -> Observation | None:
         """Return the record that gated workers must confirm before `observation` is accepted.
@@ -220,11 +284,6 @@ class Agreement:
         return (
             recorded if recorded and recorded.files and recorded.key not in self._accepted else None
         )
-
-    def _add_volatile_file(self, observation: Observation) -> None:
-        self.has_volatile_change |= self._recorded.get(observation.key) != observation
-        if not self._recorded and len(self._volatile_files) < get_file_limit(observation):
-            self._volatile_files.setdefault(observation.key, observation)
 
     def _open_ballots(self, time_s: float) -> list[_Ballot]:
         """Open and return the new ballots. A file's ballot waits for room in the record."""
@@ -257,12 +316,15 @@ class Agreement:
             opened.append(ballot)
         return opened
 
-    def _decide_ballot(self, ballot: _Ballot) -> None:
+    def _decide_ballot(self, ballot: _Ballot, time_s: float) -> None:
+        if ballot.survey and ballot.survey.is_waiting(time_s):
+            return
         if (gate := self._get_gate_record(ballot.proposal)) and gate.key in self._ballots:
             return
         unasked_count = self._count_unasked_voters(ballot)
         if winner := self._select_winner(ballot, unasked_count):
-            self._accept(_narrow_readers(winner.observation, ballot.proposal))
+            if self._advance_survey(ballot, winner, time_s):
+                self._accept(_narrow_readers(winner.observation, ballot.proposal))
         elif ballot.groups and (unasked_count or (ballot.is_borrowing and ballot.awaited_ids)):
             if self._is_contested(ballot):
                 self._request_voters(ballot, unasked_count)
@@ -271,13 +333,31 @@ class Agreement:
         elif not ballot.awaited_ids:
             del self._ballots[ballot.proposal.key]
 
+    def _advance_survey(self, ballot: _Ballot, winner: _Group, time_s: float) -> bool:
+        """Return whether `winner` has the table's record or the cluster's majority behind it."""
+        value = winner.observation
+        if ballot.recorded or ballot.proposal.is_in_row or self._is_contested(ballot):
+            return True
+        files = tuple(file for file in value.files if file.role == "required")
+        if value.kind == "construction" and not files:
+            return True
+        ballot.survey = ballot.survey or Survey(time_s + VOTE_TIMEOUT_S)
+        if not self._survey_values.setdefault(value.key, value).agrees_with(value):
+            ballot.survey.state = "failed"
+            return False
+        outside = self._get_outside_voters(value.stage_index)
+        voter_count = ballot.count_voters() + outside.unassigned_count
+        for key in ballot.survey.advance(winner.worker_ids, voter_count, outside.busy_ids, time_s):
+            self._surveyed[key].append(replace(value, files=files))
+        return ballot.survey.state == "passed"
+
     def _count_unasked_voters(self, ballot: _Ballot) -> int:
         """Return how many workers outside the job count, although they have no vote yet."""
         proposal = ballot.proposal
         if self._is_contested(ballot):
             return self._get_outside_voters(proposal.stage_index).total_count
         # Counting visits all workers, so it waits until the members alone would decide.
-        if proposal.key in self._recorded or proposal.is_in_row:
+        if ballot.recorded or proposal.is_in_row:
             return 0
         if not self._select_winner(ballot, 0):
             return 0
@@ -290,19 +370,19 @@ class Agreement:
         return self._outside_voters[stage_index]
 
     def _is_contested(self, ballot: _Ballot) -> bool:
-        """Return whether the record, another vote or an exclusion speaks against the votes."""
-        if self._contradicts_record(ballot):
+        """Return whether the record, another vote, an exclusion or a survey speaks against it."""
+        if self._contradicts_record(ballot) or (ballot.survey and ballot.survey.state == "failed"):
             return True
         if ballot.proposal.is_in_row or not ballot.groups:
             return False
         return len(ballot.groups) > 1 or (
-            ballot.proposal.key not in self._recorded
+            not ballot.recorded
             and all(map(self._electorate.is_excluded, ballot.groups[0].worker_ids))
         )
 
     def _contradicts_record(self, ballot: _Ballot) -> bool:
         proposal = ballot.proposal
-        if (recorded := self._recorded.get(proposal.key)) is None:
+        if (recorded := ballot.recorded) is None:
             return False
         return (proposal.kind == "library" or self._is_binding(recorded, proposal)) and not all(
             recorded.agrees_with(group.observation) for group in ballot.groups
@@ -316,13 +396,12 @@ class Agreement:
         counts[index] = max(counts.get(index, 0), missing_count)
 
     def _select_winner(self, ballot: _Ballot, unasked_count: int) -> _Group | None:
-        proposal, groups = ballot.proposal, ballot.groups
-        recorded = self._recorded.get(proposal.key)
+        proposal, groups, recorded = ballot.proposal, ballot.groups, ballot.recorded
         matching = next(
             (g for g in groups if recorded and recorded.agrees_with(g.observation)), None
         )
         is_binding = recorded is not None and self._is_binding(recorded, proposal)
-        is_binding &= self._spec.on_change not in ("keep", "reprocess")
+        is_binding &= ballot.refuses_changes
         if is_binding and (matching or ballot.awaited_ids or not groups):
             return matching
         largest, voter_count = ballot.find_largest_group(), ballot.count_voters() + unasked_count
@@ -344,38 +423,45 @@ class Agreement:
         return observation.kind == "construction"
 
     def _accept(self, observation: Observation) -> None:
-        if recorded := self._recorded.get(observation.key):
-            if recorded.agrees_with(observation):
-                observation = _require_files(observation, recorded)
-            elif self._is_binding(recorded, observation) and self._spec.on_change != "keep":
-                self._refuse_change(observation, recorded)
-                return
-            observation = _narrow_readers(observation, recorded)
+        is_refused = False
+        for record in self._records:
+            if recorded := record.find_reference(observation):
+                relevant = record.remove_volatile_files(observation)
+                if recorded.agrees_with(relevant):
+                    observation = _require_files(observation, recorded)
+                elif self._is_binding(recorded, observation) and record.on_change != "keep":
+                    self._refuse_change(record, relevant, recorded)
+                    is_refused = True
+        if is_refused:
+            return
+        for record in self._records:
+            if recorded := record.find_reference(observation):
+                observation = _narrow_readers(observation, recorded)
+        if previous := self._accepted.get(observation.key):
+            revision = previous.revision + (previous.value != observation.value)
+            observation = replace(observation, revision=max(revision, observation.revision))
         self._accepted[observation.key] = observation
         self._unsent_keys.add(observation.key)
+        self._survey_values.pop(observation.key, None)
         if ballot := self._ballots.pop(observation.key, None):
             for group in ballot.groups:
                 for worker_id in sorted(group.worker_ids):
                     self._add_vote(worker_id, group.observation)
 
-    def _refuse_change(self, observation: Observation, recorded: Observation) -> None:
-        stage_name = self._spec.stages[observation.stage_index].name
+    def _refuse_change(
+        self, record: ObservationRecord, observation: Observation, recorded: Observation
+    ) -> None:
+        stage_name = record.stages[observation.stage_index].name
         path = find_changed_file(observation.files, recorded.files) or observation.name
         if observation.kind == "construction" and path not in {f.path for f in observation.files}:
             difference = f"stage {stage_name!r} no longer reads the file {path}"
         else:
             difference = f"stage {stage_name!r} reads the file {path}, whose content is new"
-        if self._spec.on_change == "reprocess":
-            self.change = self.change or difference
+        if record.on_change == "reprocess":
+            record.change = record.change or difference
         else:
-            self.fault = self.fault or str(
-                build_file_refusal(difference, _select_name(path, observation, recorded))
-            )
-
-    def _remove_volatile_files(self, observation: Observation) -> Observation:
-        patterns = self._spec.stages[observation.stage_index].volatile_files
-        files = [file for file in observation.files if not is_volatile(file.path, patterns)]
-        return replace(observation, files=tuple(files))
+            refusal = build_file_refusal(difference, _select_name(path, observation, recorded))
+            self.fault = self.fault or name_table(self._spec, record.table_index, str(refusal))
 
     def _describe_fault(self, observation: Observation, accepted: Observation) -> str:
         stage_name = self._spec.stages[observation.stage_index].name
@@ -430,9 +516,13 @@ def describe_release_fault(worker_release: str, release: str) -> str | None:
     if worker_release == release:
         return None
     return (
-        f"it runs another Headrace release (source {worker_release}) than the coordinator (source "
-        f"{release}). Install the same release on both, and restart the one that has changed"
+        f"it runs another Headrace release ({worker_release}) than the coordinator ({release}), "
+        "and waits until one of them is restarted with the other's"
     )
+
+
+def _refuses_changes(record: ObservationRecord) -> bool:
+    return record.on_change not in ("keep", "reprocess")
 
 
 def _get_quota(observation: Observation) -> tuple[int, str, int]:

@@ -55,6 +55,8 @@ class SendLease(Struct):
     is_repetition: bool = False
     # By position: the `InputRecord.stored_parts` of the inputs that have any.
     stored_parts: dict[int, tuple[PartId, ...]] = {}
+    # `positions` by their `InputRecord.table_mask`.
+    groups: dict[int, BitMap] = {}
 
 
 class CloseConnection(Struct):
@@ -62,7 +64,7 @@ class CloseConnection(Struct):
 
 
 class AdmitJob(Struct):
-    """Pin the job's manifest and take its ticket, or wait until `admission` may open the table.
+    """Pin the job's manifest and take its tickets, or wait until `admission` may open the tables.
 
     It has no result once the job has ended or was deleted.
     """
@@ -78,14 +80,13 @@ class AdmitJob(Struct):
 class SaveJob(Struct):
     """Store `record` in place of any record with the same sequence number.
 
-    A final status is written until that succeeds. With `table_uri` it is also stored in that table,
-    which this coordinator has opened with `epoch` or not at all. Except for a failure, either copy
-    suffices.
+    A final status is written until that succeeds. It is also stored in each table of `epochs`.
+    Except for a failure, either `--state` or all of those tables suffice.
     """
 
     record: JobRecord
-    table_uri: str | None = None
-    epoch: int = 0
+    # By table URI: the epoch with which this coordinator has opened the table, or 0.
+    epochs: dict[str, int] = {}
 
 
 class SaveHistory(Struct):
@@ -107,11 +108,13 @@ class DeleteJob(Struct):
 
 
 class OpenRun(Struct):
-    """Open the job's manifest and table."""
+    """Open the job's manifest and tables."""
 
     job_id: str
     spec: JobSpec
     admission: Admission
+    # The job has had a run before, or may have had one.
+    is_recovered: bool = False
 
 
 class Commit(Struct):
@@ -128,6 +131,7 @@ class Commit(Struct):
     type_check: TypeCheck | None = None
     # The files and libraries from which `bundles` were computed.
     observations: list[Observation] = []
+    table_index: int = 0
 
 
 class ExtendManifest(Struct):
@@ -138,17 +142,29 @@ class ExtendManifest(Struct):
     is_last: bool
 
 
+class PollSource(Struct):
+    """List the source of a job with `watch_s`, and append the inputs that a table lacks."""
+
+    job_id: str
+    # The positions that a table has yet to commit. No input with one of their ids is appended.
+    live_positions: BitMap
+    # The number of error entries that the job has committed.
+    error_count: int
+
+
 class DeleteParts(Struct):
     """Delete stored parts of the job's run. It has no result."""
 
     job_id: str
     parts: list[PartId]
+    table_index: int = 0
 
 
 class CheckOwnership(Struct):
     """Fail as a commit would if another writer has opened the table. It has no other result."""
 
     job_id: str
+    table_index: int = 0
 
 
 class FinishRewrite(Struct):
@@ -157,6 +173,7 @@ class FinishRewrite(Struct):
     job_id: str
     task_id: str
     outcome: RewriteOutcome
+    table_index: int = 0
 
 
 class CompareOutputs(Struct):
@@ -170,10 +187,11 @@ class CompareOutputs(Struct):
     ignores_calendar: bool
     # Omit nothing but the job's volatile columns.
     is_strict: bool = False
+    table_index: int = 0
 
 
 class ApplyVerdict(Struct):
-    """Apply the job's `on_change` to the differences that its replay or its files have shown.
+    """Apply a table's `on_change` to the differences that its replay or its files have shown.
 
     Without `differences`, the job's pipeline and `observations` become the table's.
     """
@@ -181,10 +199,11 @@ class ApplyVerdict(Struct):
     job_id: str
     differences: tuple[str, ...]
     observations: list[Observation] = []
+    table_index: int = 0
 
 
 class FinishRun(Struct):
-    """Make the final commit, unless the last `Commit` was final."""
+    """Make the final commit of each table whose last `Commit` was not final."""
 
     job_id: str
 
@@ -193,14 +212,14 @@ class AbortRun(Struct):
     """Start no further commit, and wait only for a log entry that is being written."""
 
     job_id: str
-    # If an earlier coordinator may have run the job: its table, which then has the job's counts.
-    table_uri: str | None = None
-    # To fence those coordinators too: the epoch with which this one has opened the table, or 0.
-    epoch: int | None = None
+    # If an earlier coordinator may have run the job: its tables, which then have the job's counts.
+    table_uris: list[str] = []
+    # To fence those coordinators too: the epoch with which this one has opened each table, or 0.
+    epochs: list[int] | None = None
 
 
 class CloseRun(Struct):
-    """Abandon the run's operations, and close its manifest and table."""
+    """Abandon the run's operations, and close its manifest and tables."""
 
     job_id: str
 
@@ -217,6 +236,7 @@ Command = (
     | OpenRun
     | Commit
     | ExtendManifest
+    | PollSource
     | DeleteParts
     | CheckOwnership
     | FinishRewrite
@@ -228,8 +248,9 @@ Command = (
 )
 
 
-class _PartFinder(Protocol):
-    def find_parts(self, positions: BitMap) -> dict[int, tuple[PartId, ...]]: ...
+class _LeaseSource(Protocol):
+    def fill_lease(self, lease: SendLease) -> None:
+        """Set `stored_parts`, and `groups` if it is empty."""
 
 
 class Outbox:
@@ -238,7 +259,7 @@ class Outbox:
     def __init__(self) -> None:
         self.connection_ids: dict[str, int] = {}
         # By the id of each open run.
-        self.part_finders: WeakValueDictionary[str, _PartFinder] = WeakValueDictionary()
+        self.lease_sources: WeakValueDictionary[str, _LeaseSource] = WeakValueDictionary()
         self._commands: list[Command] = []
 
     def add_command(self, command: Command) -> None:
@@ -255,16 +276,22 @@ class Outbox:
         run_id: str,
         positions: BitMap,
         *,
+        table_mask: int = 0,
         is_requested: bool = False,
         is_repetition: bool = False,
     ) -> None:
-        """Send inputs. Their large rows are included only if the worker has requested them."""
+        """Send inputs. Their large rows are included only if the worker has requested them.
+
+        Without `table_mask`, each input runs for the tables that lack it.
+        """
         connection_id = self.connection_ids[worker.worker_id]
         share = MAX_ROW_SHARE if is_requested else MAX_UNREQUESTED_ROW_SHARE
         max_row_bytes = max(share * worker.memory_bytes, LEASE_MESSAGE_BYTES)
         lease = SendLease(connection_id, run_id, positions.copy(), max_row_bytes, is_repetition)
-        if finder := self.part_finders.get(run_id):
-            lease.stored_parts = finder.find_parts(positions)
+        if table_mask:
+            lease.groups = {table_mask: lease.positions}
+        if source := self.lease_sources.get(run_id):
+            source.fill_lease(lease)
         self.add_command(lease)
 
     def take_commands(self) -> list[Command]:

@@ -22,8 +22,9 @@ Differences = dict[FieldPath, str]
 
 
 class RunSnapshot(Struct, kw_only=True):
-    """The state of a job's manifest and table at the moment when they were opened."""
+    """The state of a job's manifest and of one of its tables when they were opened."""
 
+    # These two, `scan_tasks` and `position_limit` are equal for all tables of a run.
     run_id: str
     input_count: int
     epoch: int
@@ -59,8 +60,6 @@ class RunSnapshot(Struct, kw_only=True):
     elapsed_s: float = 0.0
     # What opening the table changed in it, such as a migration, for the job's history.
     notices: list[str] = field(default_factory=list)
-    # What the run has stored under earlier coordinators.
-    stored_parts: list[PartId] = field(default_factory=list)
     # The files and libraries that the table has recorded.
     observations: list[Observation] = field(default_factory=list)
     # The manifest grows by the inputs that these tasks and their successors find.
@@ -77,7 +76,7 @@ class RunSnapshot(Struct, kw_only=True):
 
 
 class ManifestExtension(Struct, kw_only=True):
-    """The positions from `start` to `stop` that a manifest has gained, and their outcomes."""
+    """The positions from `start` to `stop` that a manifest has gained, and one table's outcomes."""
 
     start: int
     stop: int
@@ -96,6 +95,22 @@ class ManifestExtension(Struct, kw_only=True):
         return (self.outputs | self.duplicates).flip(self.start, self.stop)
 
 
+class PollResult(Struct, kw_only=True):
+    """How a watched source differs from its run."""
+
+    # By table index. It is empty if no input was appended.
+    extensions: list[ManifestExtension] = field(default_factory=list)
+    # The live positions whose input has another version now.
+    superseded: BitMap = field(default_factory=BitMap)
+    # Other positions whose input has changed, and so no longer gives their stored rows.
+    outdated: BitMap = field(default_factory=BitMap)
+    # Some new or changed inputs are appended only if the next poll finds them unchanged.
+    has_unstable_inputs: bool = False
+    must_reopen: bool = False
+    # Why the source has no inputs, or could not be read.
+    notice: str = ""
+
+
 class TimedEvent(Struct):
     """The base class. `time_s` is monotonic and has an arbitrary origin."""
 
@@ -104,6 +119,18 @@ class TimedEvent(Struct):
 
 class Tick(TimedEvent):
     """Sent every `TICK_INTERVAL_S`. Only timeouts depend on it."""
+
+
+class Resumed(TimedEvent):
+    """Precedes all other events after the process was stopped or blocked for `pause_s`."""
+
+    pause_s: float
+
+
+class TerminationRequested(TimedEvent):
+    """The process exits once `Coordinator.is_draining` is false, or after a timeout."""
+
+    has_other_release_installed: bool = False
 
 
 class MessageReceived(TimedEvent):
@@ -139,7 +166,7 @@ class JobAdmitted(TimedEvent):
 
     job_id: str
     admission: Admission
-    # The table has a lower ticket whose job has not ended.
+    # One of the tables has a lower ticket whose job has not ended.
     follows_unfinished_job: bool = False
 
 
@@ -154,7 +181,8 @@ class RunOpened(TimedEvent):
     """The result of `OpenRun`."""
 
     job_id: str
-    snapshot: RunSnapshot
+    # By table index.
+    snapshots: list[RunSnapshot]
 
 
 class AuditFinished(TimedEvent):
@@ -162,13 +190,22 @@ class AuditFinished(TimedEvent):
 
     job_id: str
     duplicates: BitMap
+    table_index: int = 0
 
 
 class ManifestExtended(TimedEvent):
     """The result of `ExtendManifest`."""
 
     job_id: str
-    extension: ManifestExtension
+    # By table index.
+    extensions: list[ManifestExtension]
+
+
+class SourcePolled(TimedEvent):
+    """The result of `PollSource`."""
+
+    job_id: str
+    result: PollResult
 
 
 class SampleSelected(TimedEvent):
@@ -178,6 +215,7 @@ class SampleSelected(TimedEvent):
     positions: list[int]
     # By position: the number of stored rows, if there are any.
     row_counts: dict[int, int] = {}
+    table_index: int = 0
 
 
 class OutputsCompared(TimedEvent):
@@ -186,12 +224,21 @@ class OutputsCompared(TimedEvent):
     job_id: str
     request_id: int
     differences: Differences | None
+    table_index: int = 0
 
 
 class VerdictApplied(TimedEvent):
     """The result of an `ApplyVerdict` that does not refuse the job."""
 
     job_id: str
+    table_index: int = 0
+
+
+class PartsClaimed(TimedEvent):
+    """An optional result of `SendLease`: the stored parts from before the run that it carries."""
+
+    job_id: str
+    parts: list[PartId]
 
 
 class LeaseMeasured(TimedEvent):
@@ -202,10 +249,11 @@ class LeaseMeasured(TimedEvent):
 
 
 class RewritesRequested(TimedEvent):
-    """A `Commit` or `FinishRun` awaits `tasks`, by id, and no longer any earlier ones."""
+    """A `Commit` or `FinishRun` awaits `tasks`, by id, and no earlier ones of the table."""
 
     job_id: str
     tasks: dict[str, RewriteTask]
+    table_index: int = 0
 
 
 class CommitFinished(TimedEvent):
@@ -213,6 +261,7 @@ class CommitFinished(TimedEvent):
 
     job_id: str
     errors: list[ErrorEntry]
+    table_index: int = 0
 
 
 class RunFinished(TimedEvent):
@@ -227,12 +276,12 @@ class RunAborted(TimedEvent):
     """The result of `AbortRun`."""
 
     job_id: str
-    # The outputs, error entries and rows that the job has committed, if it commits any.
-    totals: tuple[int, int, int] | None = None
+    # By table index: the outputs, error entries and rows that the job has committed, if known.
+    totals: dict[int, tuple[int, int, int]] = {}
     # The message of a cancelled job, if its counts may not describe its effect on the table.
     message: str = ""
-    # The epoch that has fenced the job's earlier coordinators, or 0.
-    epoch: int = 0
+    # By table index: the epoch that has fenced the job's earlier coordinators.
+    epochs: dict[int, int] = {}
 
 
 class OperationFailed(TimedEvent):
@@ -246,6 +295,7 @@ class OperationFailed(TimedEvent):
     has_retyped_column: bool = False
     # A later job has opened the table, which is free again if that one ends without a commit.
     is_table_busy: bool = False
+    table_index: int = 0
 
 
 JobEvent = (
@@ -254,9 +304,11 @@ JobEvent = (
     | RunOpened
     | AuditFinished
     | ManifestExtended
+    | SourcePolled
     | SampleSelected
     | OutputsCompared
     | VerdictApplied
+    | PartsClaimed
     | LeaseMeasured
     | RewritesRequested
     | CommitFinished
@@ -266,6 +318,8 @@ JobEvent = (
 )
 Event = (
     Tick
+    | Resumed
+    | TerminationRequested
     | MessageReceived
     | ConnectionClosed
     | StoreUnavailable

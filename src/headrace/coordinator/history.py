@@ -59,6 +59,11 @@ class EventHistory:
         self._events = defaultdict(lambda: deque(maxlen=MAX_EVENTS_PER_KIND))
         self._incidents: dict[tuple[EventKind, str], _Incident] = {}
         self._workers = {record.worker_id: copy(record) for record in saved.workers}
+        self._departed_shares = {
+            item.worker_id: _compute_peak_share(item)
+            for item in saved.workers
+            if item.state != "active"
+        }
         for event in map(copy, saved.events):
             event.is_ongoing = False
             self._events[event.kind].append(event)
@@ -162,6 +167,7 @@ class EventHistory:
         elif record.state == "active":
             return
         record.state = "active"
+        self._departed_shares.pop(spec.worker_id, None)
         self.record_event("worker_joined", "the worker joined the job", worker_id=spec.worker_id)
 
     def record_unchecked_worker(self) -> None:
@@ -197,11 +203,11 @@ class EventHistory:
             return
         record.state = state
         self.has_unsaved_changes = True
-        if state != "finished" and len(self._workers) > MAX_DEPARTED_WORKER_COUNT:
-            departed = [item for item in self._workers.values() if item.state != "active"]
-            if len(departed) > MAX_DEPARTED_WORKER_COUNT:
-                lowest = min(departed, key=lambda item: item.peak_bytes / max(item.memory_bytes, 1))
-                del self._workers[lowest.worker_id]
+        shares = self._departed_shares
+        shares[worker_id] = _compute_peak_share(record)
+        if state != "finished" and len(shares) > MAX_DEPARTED_WORKER_COUNT:
+            lowest_id = min(shares, key=shares.__getitem__)
+            del self._workers[lowest_id], shares[lowest_id]
 
     def record_peak(self, worker_id: str, peak_bytes: int) -> None:
         if (record := self._workers.get(worker_id)) and peak_bytes > record.peak_bytes:
@@ -214,8 +220,7 @@ class EventHistory:
 
     def compute_peak_share(self) -> float:
         """Return the highest ratio of memory to budget on any worker."""
-        shares = (item.peak_bytes / max(item.memory_bytes, 1) for item in self._workers.values())
-        return max(shares, default=0.0)
+        return max(map(_compute_peak_share, self._workers.values()), default=0.0)
 
     def close(self) -> None:
         """End all incidents, and mark the workers that served the job until its end."""
@@ -244,3 +249,7 @@ class EventHistory:
                 worker_id=event.worker_id, stage=event.stage, text=text, event_kind=event.kind
             )
         )
+
+
+def _compute_peak_share(record: WorkerRecord) -> float:
+    return record.peak_bytes / max(record.memory_bytes, 1)

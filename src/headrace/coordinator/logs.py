@@ -1,5 +1,6 @@
 """The bounded, redacted log of one job."""
 
+import re
 from collections import deque
 from collections.abc import Callable
 from itertools import islice
@@ -7,6 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.status import LogRecord
 from headrace.protocol.truncation import truncate_middle
 from headrace.storage.uri import redact_input_id, redact_text
@@ -20,6 +22,19 @@ MAX_LOGGED_INPUTS_PER_CAUSE = 5
 def redact_and_truncate(text: str) -> str:
     """Return `text` without secrets, and without its middle if it exceeds `MAX_TEXT_LENGTH`."""
     return truncate_middle(redact_text(text), MAX_TEXT_LENGTH)
+
+
+def contains_uri(text: str, uri: str) -> bool:
+    """Return whether `text` has `uri` or a path below it, and not only a longer name."""
+    return bool(re.search(re.escape(uri) + r"(?![\w.-])", text))
+
+
+def name_table(spec: JobSpec, table_index: int, text: str) -> str:
+    """Return `text`, which is about one table, with that table's URI if the job has several."""
+    if not text or len(spec.tables) == 1:
+        return text
+    uri = redact_text(spec.tables[table_index].uri)
+    return text if contains_uri(text, uri) else f"{uri}: {text}"
 
 
 class LogRing:

@@ -18,9 +18,13 @@ from headrace.coordinator.commands import (
     Outbox,
     SendMessage,
 )
+from headrace.coordinator.commit.progress import apply_totals
+from headrace.coordinator.logs import name_table
 from headrace.coordinator.observer import RunObserver, report_outage
+from headrace.coordinator.profiles import ProfileRelay
 from headrace.coordinator.run import Run
 from headrace.coordinator.scheduling.allocation import JobDemand, WorkerOffer, allocate_workers
+from headrace.coordinator.scheduling.desired_workers import DesiredWorkers
 from headrace.coordinator.scheduling.electorate import Electorate, borrow_voters
 from headrace.coordinator.scheduling.jobs import (
     NOTICE_DELAY_S,
@@ -30,16 +34,23 @@ from headrace.coordinator.scheduling.jobs import (
     find_spec_error,
 )
 from headrace.coordinator.scheduling.membership import describe_unserved_stage
+from headrace.coordinator.scheduling.table_queues import build_table_queues, find_circular_wait
 from headrace.coordinator.worker_registry import OpenJob, Worker, WorkerRegistry
 from headrace.protocol.messages import requests
 from headrace.protocol.messages.control import (
-    Heartbeat,
     Register,
     ReportIdle,
+    ReportSurvey,
     RunMessage,
     WorkerMessage,
 )
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.profile import ProfileStage, ReportProfile
 from headrace.protocol.messages.status import ClusterStatus, JobHistory, JobState, JobStatus
+from headrace.protocol.release import get_release
+from headrace.protocol.stage_tree import StageTree
+from headrace.protocol.version import get_protocol_version
+from headrace.table.commit.job_order import describe_opposite_tickets
 
 # After a restart, workers get this long to report their leases before any input is leased.
 RECOVERY_DELAY_S = 1.5
@@ -54,14 +65,25 @@ RESERVATION_TIMEOUT_S = 5.0
 # An allocation visits every worker, so a large cluster makes fewer between its changes.
 MIN_ALLOCATION_INTERVAL_S = 1.0
 ALLOCATION_INTERVAL_PER_WORKER_S = 0.003
-# In a larger cluster, a run acts on its heartbeats at the next tick or request, not after each.
+# In a larger cluster, a run acts on `_PER_WORKER_EVENTS` at the next tick, not after each.
 MAX_EAGER_WORKER_COUNT = 64
+_PER_WORKER_EVENTS = (
+    events.MessageReceived,
+    events.ConnectionClosed,
+    events.LeaseMeasured,
+    events.PartsClaimed,
+    events.OutputsCompared,
+)
 # Two coordinators with separate copies of `--state` must not take a table from each other for ever.
 MAX_REOPEN_COUNT = 3
 
 _OTHER_JOBS = "waiting for workers, which serve earlier jobs or jobs with a higher priority"
 _RESUBMISSIONS = "waiting for clients to submit the jobs of an earlier coordinator again"
 _LATER_JOB = "waiting for a later job, which has opened the table but may still be refused"
+_WATCHED_TABLE = (
+    "job {0} writes the same table, and never ends because it has watch_s. Stop it with "
+    "`headrace cancel {0}`, run this job, and then submit the watching job again"
+)
 
 
 class Coordinator:
@@ -88,7 +110,9 @@ class Coordinator:
         self._queue = JobQueue(records, self._outbox, lambda: self._time_s + unix_offset_s)
         self._open_jobs: dict[str, OpenJob] = {}
         self._registry = WorkerRegistry(self._open_jobs, self._outbox)
+        self._profiles = ProfileRelay(self._outbox)
         self._next_allocation_s = start_time_s
+        self._desired_workers = DesiredWorkers()
         for job in list(self._queue.unfinished_jobs.values()):
             self._first_move_s = start_time_s + RECOVERY_MOVE_DELAY_S
             job.recovery_end_s = start_time_s + RECOVERY_DELAY_S
@@ -96,9 +120,14 @@ class Coordinator:
             job.history.record_event("coordinator_changed", f"{name} took over the job")
             if message := find_spec_error(job.get_spec()):
                 self._queue.end_job(job, "failed", message, start_time_s)
-            elif job.has_started and job.can_open and not self._find_table_owner(job):
+            elif job.has_started and job.can_open and not self._list_table_owners(job):
                 self._open_job(job)
         self._allocate_workers()
+
+    @property
+    def is_draining(self) -> bool:
+        """Whether a worker still finishes inputs that a successor's release would discard."""
+        return self._registry.is_draining
 
     def count_workers(self) -> tuple[int, int]:
         """Return how many workers are connected, and how many have timed out unreplaced."""
@@ -109,33 +138,38 @@ class Coordinator:
         return self._registry.lost_count
 
     def list_ticket_holders(self) -> list[tuple[str, str]]:
-        """Return the id and the table URI of each unfinished job that has a ticket."""
+        """Return the id of each unfinished job with the URI of each table that has its ticket."""
         jobs = self._queue.unfinished_jobs.values()
-        return [(job.job_id, job.table_uri) for job in jobs if job.ticket]
+        return [(job.job_id, uri) for job in jobs if job.has_tickets for uri in job.table_uris]
 
     def handle_event(self, event: events.Event) -> list[Command]:
         """Apply `event` and return the commands for the I/O layer to execute in order."""
         self._time_s = event.time_s
         if isinstance(event, events.MessageReceived) and isinstance(event.message, RunMessage):
             affected = [self._handle_worker_message(event.connection_id, event.message)]
-            is_large = len(self._registry.workers) > MAX_EAGER_WORKER_COUNT
-            if is_large and isinstance(event.message, Heartbeat):
-                affected = []
         else:
             self._handle_cluster_event(event)
             affected = list(self._open_jobs.values())
-        for open_job in affected:
+        is_large = len(self._registry.workers) > MAX_EAGER_WORKER_COUNT
+        for open_job in () if is_large and isinstance(event, _PER_WORKER_EVENTS) else affected:
             if open_job and (run := open_job.run) and not open_job.job.result:
                 if result := run.issue_due_commands(self._time_s):
                     self._stop_job(open_job.job, *result)
-                elif run.replay.has_invalidated_table:
+                elif run.must_reopen:
                     self._reopen_job(open_job.job)
         return self._outbox.take_commands()
 
     def get_status(self) -> ClusterStatus:
         workers = [worker.get_status() for worker in self._registry.workers.values()]
         jobs = [job.get_status(self._time_s) for job in self._queue.jobs.values()]
-        return ClusterStatus(workers, jobs)
+        counts = self._desired_workers.compute_counts(jobs, workers)
+        return ClusterStatus(
+            workers,
+            jobs,
+            desired_workers=counts,
+            release=get_release(),
+            protocol_version=get_protocol_version(),
+        )
 
     def get_history(self, job_id: str) -> JobHistory | None:
         job = self._queue.jobs.get(job_id)
@@ -147,7 +181,7 @@ class Coordinator:
         connection_ids = {worker.spec.worker_id: key for key, worker in workers.items()}
         assert connection_ids == self._outbox.connection_ids
         for open_job in self._open_jobs.values():
-            assert self._find_table_owner(open_job.job) is open_job.job
+            assert self._list_table_owners(open_job.job) == [open_job.job.job_id]
             members = {
                 item.spec.worker_id for item in workers.values() if item.open_job is open_job
             }
@@ -163,6 +197,11 @@ class Coordinator:
                 elif isinstance(message, ReportIdle):
                     if worker := self._registry.workers.get(connection_id):
                         worker.idle_bytes, worker.last_message_s = message.used_bytes, self._time_s
+                elif isinstance(message, ReportSurvey):
+                    if worker := self._registry.workers.get(connection_id):
+                        self._registry.handle_survey_report(worker, message)
+                elif isinstance(message, ReportProfile):
+                    self._profiles.handle_report(message)
                 elif not isinstance(message, RunMessage):
                     self._handle_request(connection_id, message)
             case events.ConnectionClosed(_, connection_id):
@@ -170,6 +209,12 @@ class Coordinator:
                     self._queue.remove_waiters(connection_id, self._time_s)
             case events.Tick():
                 self._handle_tick()
+            case events.Resumed(_, pause_s):
+                for open_job in self._open_jobs.values():
+                    open_job.observer.record_pause(pause_s, self._time_s)
+            case events.TerminationRequested():
+                if event.has_other_release_installed or self._registry.has_other_release:
+                    self._registry.drain_workers()
             case events.StoreUnavailable(_, message):
                 self._report_outage(message)
             case events.JobSaved(_, job_id, error):
@@ -201,7 +246,9 @@ class Coordinator:
             if open_job.run:
                 open_job.run.handle_tick(self._time_s)
                 self._registry.readmit_workers(open_job, self._time_s)
-            if self._time_s >= open_job.return_deadline_s:
+            open_job.observer.handle_tick(self._time_s)
+            is_recovering = open_job.run and open_job.run.is_recovering(self._time_s)
+            if self._time_s >= open_job.return_deadline_s and not is_recovering:
                 open_job.return_deadline_s = math.inf
                 for worker_id in open_job.job.history.list_active_workers():
                     if worker_id not in open_job.workers:
@@ -210,14 +257,34 @@ class Coordinator:
         if self._time_s >= self._next_allocation_s:
             if self._has_job_without_workers():
                 self._registry.release_deferred_workers(self._time_s)
+            self._end_circular_wait()
+            self._end_endless_waits()
             self._allocate_workers()
         self._queue.handle_tick(self._time_s)
+        self._profiles.handle_tick()
+
+    def _end_circular_wait(self) -> None:
+        jobs = self._queue.unfinished_jobs
+        if job_ids := find_circular_wait(jobs[key] for key in jobs if key not in self._open_jobs):
+            *_, other, job = sorted(map(jobs.__getitem__, job_ids), key=lambda j: j.sequence_number)
+            self._stop_job(job, "failed", describe_opposite_tickets(other.job_id))
+
+    def _end_endless_waits(self) -> None:
+        """Fail the jobs that wait for the table of a job with `watch_s`."""
+        owners = [item.job for item in self._open_jobs.values() if item.run]
+        for owner in owners:
+            if owner.spec and owner.spec.watch_s and not (owner.is_cancelled or owner.result):
+                for job in list(self._queue.unfinished_jobs.values()):
+                    is_waiting = job is not owner and job.spec and job.can_open
+                    if is_waiting and {*job.table_uris} & {*owner.table_uris}:
+                        self._stop_job(job, "failed", _WATCHED_TABLE.format(owner.job_id))
 
     def _has_job_without_workers(self) -> bool:
         """Return whether a job could use the workers that wait for another job to open."""
-        opening_uris = {item.job.table_uri for item in self._open_jobs.values() if not item.run}
+        opening_jobs = (item.job for item in self._open_jobs.values() if not item.run)
+        opening_uris = {uri for job in opening_jobs for uri in job.table_uris}
         jobs = self._queue.unfinished_jobs.values()
-        return bool(opening_uris) and any(job.table_uri not in opening_uris for job in jobs)
+        return bool(opening_uris) and any(opening_uris.isdisjoint(job.table_uris) for job in jobs)
 
     def _handle_job_event(self, job: Job, event: events.JobEvent) -> None:
         match event:
@@ -225,13 +292,14 @@ class Coordinator:
                 if job.result:
                     return
                 if event.has_retyped_column:
-                    job.retype_count += 1
+                    job.retype_counts[event.table_index] += 1
                     job.history.record_event("table_changed", event.message)
                     self._reopen_job(job)
                 elif event.is_table_busy:
                     job.history.record_event("table_changed", _LATER_JOB)
                     self._reopen_job(job, is_table_busy=True)
                 elif event.is_fenced_by_same_job and job.reopen_count < MAX_REOPEN_COUNT:
+                    job.reopen_count += 1
                     text = "a previous coordinator opened the table"
                     job.history.record_event("coordinator_changed", text)
                     self._reopen_job(job)
@@ -249,19 +317,25 @@ class Coordinator:
             case events.RunAborted():
                 self._finish_abort(job, event)
             case events.RunOpened():
-                self._start_run(self._open_jobs[job.job_id], event.snapshot)
-            case events.AuditFinished():
-                self._get_run(job).finish_audit(event.duplicates)
+                self._start_run(self._open_jobs[job.job_id], event.snapshots)
             case events.ManifestExtended():
-                self._get_run(job).extend_manifest(event.extension, self._time_s)
-            case events.SampleSelected() | events.OutputsCompared() | events.VerdictApplied():
-                self._get_run(job).handle_replay_event(event)
+                self._get_run(job).extend_manifest(event.extensions, self._time_s)
+            case events.SourcePolled():
+                self._get_run(job).handle_poll(event.result, self._time_s)
+            case (
+                events.AuditFinished()
+                | events.CommitFinished()
+                | events.SampleSelected()
+                | events.OutputsCompared()
+                | events.VerdictApplied()
+            ):
+                self._get_run(job).tables[event.table_index].handle_event(event)
+            case events.PartsClaimed():
+                self._get_run(job).tables.add_parts(event.parts)
             case events.LeaseMeasured():
                 self._get_run(job).scheduler.set_record_size(event.record_bytes)
             case events.RewritesRequested():
-                self._get_run(job).rewrites.set_tasks(event.tasks)
-            case events.CommitFinished():
-                self._get_run(job).finish_commit(event.errors)
+                self._get_run(job).rewrites.set_tasks(event.tasks, event.table_index)
             case events.RunFinished():
                 job.status = replace(job.status, unknown_input_ids=event.unknown_input_ids)
                 self._end_job(job, "succeeded", event.message)
@@ -286,6 +360,9 @@ class Coordinator:
             reply = requests.UnknownJob(request.job_id)
         elif isinstance(request, requests.GetHistory):
             reply = job.history.take_snapshot()
+        elif isinstance(request, ProfileStage):
+            open_job = self._open_jobs.get(job.job_id)
+            self._profiles.start_profile(connection_id, request, job, open_job)
         elif isinstance(request, requests.GetJob):
             waiter = Waiter(connection_id, self._time_s + request.wait_s, request.log_index)
             self._queue.add_waiter(job, waiter, self._time_s)
@@ -325,19 +402,22 @@ class Coordinator:
         )
         self._queue.start_job(job)
         assert job.admission is not None
-        self._outbox.add_command(OpenRun(job.job_id, job.get_spec(), job.admission))
+        self._outbox.add_command(
+            OpenRun(job.job_id, job.get_spec(), job.admission, job.is_recovered)
+        )
         return open_job
 
-    def _start_run(self, open_job: OpenJob, snapshot: events.RunSnapshot) -> None:
+    def _start_run(self, open_job: OpenJob, snapshots: list[events.RunSnapshot]) -> None:
         job = open_job.job
         recovery_end_s = job.recovery_end_s if job.is_recovered else self._time_s
-        open_job.run = Run(job, snapshot, self._outbox, self._time_s, recovery_end_s)
+        open_job.run = Run(job, snapshots, self._outbox, self._time_s, recovery_end_s)
         open_job.return_deadline_s = self._time_s + RETURN_TIMEOUT_S
         job.set_state("running")
-        job.epoch = 0 if job.get_spec().maintenance else snapshot.epoch
         job.fill_status = partial(_fill_status, open_job)
-        for notice in snapshot.notices:
-            job.history.record_event("table_changed", notice)
+        for index, snapshot in enumerate(snapshots):
+            job.epochs[index] = 0 if job.get_spec().maintenance else snapshot.epoch
+            for notice in snapshot.notices:
+                job.history.record_event("table_changed", name_table(job.get_spec(), index, notice))
         self._registry.start_run(open_job, self._time_s)
         self._allocate_workers()
 
@@ -352,13 +432,12 @@ class Coordinator:
         job.is_recovered, job.recovery_end_s = True, self._time_s + RECOVERY_DELAY_S
         if is_table_busy and job.fill_status:
             job.status = replace(job.fill_status(job.status, self._time_s), worker_count=0)
-        job.fill_status, job.epoch = None, 0
+        job.fill_status, job.epochs = None, {}
         if is_table_busy:
             job.set_state("queued")
             self._queue.request_admission(job)
             self._allocate_workers()
         else:
-            job.reopen_count += 1
             self._open_job(job)
 
     def _expect_reconnections(self, job: Job) -> None:
@@ -368,22 +447,23 @@ class Coordinator:
         self._registry.expect_reconnections(worker_ids, self._time_s + RETURN_TIMEOUT_S)
 
     def _stop_job(self, job: Job, state: JobState, message: str) -> None:
-        """End a job that has not succeeded, once its table no longer changes."""
+        """End a job that has not succeeded, once its tables no longer change."""
         open_job = self._open_jobs.get(job.job_id)
         if not (job.is_recovered or (open_job and open_job.run)):
             self._end_job(job, state, message)
         elif job.result is None:
             job.result, command = (state, message), AbortRun(job.job_id)
             if job.is_recovered and state == "cancelled":
-                command = AbortRun(job.job_id, job.table_uri, job.epoch)
+                command = AbortRun(job.job_id, job.table_uris, job.list_epochs())
             elif job.is_recovered and not (open_job and open_job.run):
                 # A failure fences nobody, because the job may go on under a successor.
-                command = AbortRun(job.job_id, job.table_uri)
+                command = AbortRun(job.job_id, job.table_uris)
             self._outbox.add_command(command)
 
     def _finish_abort(self, job: Job, event: events.RunAborted) -> None:
         assert job.result is not None
-        (state, message), job.epoch = job.result, max(job.epoch, event.epoch)
+        state, message = job.result
+        job.epochs |= event.epochs
         if event.totals:
             open_job = self._open_jobs.get(job.job_id)
             job.fill_status = partial(_fill_final_status, open_job, event.totals)
@@ -397,10 +477,10 @@ class Coordinator:
             self._registry.resolve_registrations(self._time_s)
         self._allocate_workers()
 
-    def _find_table_owner(self, job: Job) -> Job | None:
-        """Return the open job that writes the table of `job`. Opening a second would fence it."""
-        jobs = (open_job.job for open_job in self._open_jobs.values())
-        return next((item for item in jobs if item.table_uri == job.table_uri), None)
+    def _list_table_owners(self, job: Job) -> list[str]:
+        """Return the open jobs that write a table of `job`. Opening a second would fence one."""
+        uris = set(job.table_uris)
+        return [key for key, item in self._open_jobs.items() if uris & {*item.job.table_uris}]
 
     def _allocate_workers(self) -> None:
         """Open the jobs that get a worker, and move workers to the jobs that they are due to."""
@@ -411,7 +491,9 @@ class Coordinator:
         offers = self._registry.list_offers()
         if not (jobs := self._select_jobs(offers)):
             return
-        demands = list(map(self._describe_demand, jobs))
+        specs = [offer.spec for offer in offers]
+        demands = [self._describe_demand(job, specs) for job in jobs]
+        self._desired_workers.set_demands(demands)
         allocation, default_id = self._compute_allocation(jobs, demands, offers)
         allocation = self._borrow_voters(jobs, offers, allocation)
         served_ids = {item.job_id for item in demands if not item.max_worker_count}
@@ -445,7 +527,7 @@ class Coordinator:
                 self._registry.assign_worker(worker, open_job, self._time_s)
 
     def _select_jobs(self, offers: list[WorkerOffer]) -> list[Job]:
-        """Return the next job of each table, and note for each job why it would get no worker."""
+        """Return the jobs that are next in all their tables, and note why each would wait."""
         jobs = [job for job in self._queue.unfinished_jobs.values() if job.admission]
         for job in jobs:
             has_offer = any(job.job_id not in offer.excluded_job_ids for offer in offers)
@@ -454,25 +536,36 @@ class Coordinator:
                 job.wait_reason = _RESUBMISSIONS
             elif job.is_admitting and job.has_started:
                 job.wait_reason = _LATER_JOB
-            for stage in job.get_spec().stages if offers else ():
+            for stage in self._list_needed_stages(job) if offers else ():
                 if not any(offer.spec.can_run(stage) for offer in offers):
                     job.wait_reason = describe_unserved_stage(stage)
                     break
 
         # If the next job opened the table now, a successor would resume the ended one and fail it.
-        owner_ids = {uri: job_id for job_id, uri in self._queue.ending_table_uris.items()}
-        owner_ids |= {item.job.table_uri: job_id for job_id, item in self._open_jobs.items()}
-        priorities: dict[str, int] = {}
-        for job in sorted(jobs, key=lambda job: (not job.has_started, job.ticket)):
-            if (owner_id := owner_ids.setdefault(job.table_uri, job.job_id)) != job.job_id:
-                job.wait_reason = f"waiting for job {owner_id}, which writes the same table"
-            priority = job.status.priority
-            priorities[job.table_uri] = max(priorities.get(job.table_uri, priority), priority)
-        owners = [job for job in jobs if owner_ids[job.table_uri] == job.job_id and job.can_open]
-        owners = [job for job in owners if self._time_s >= job.earliest_open_s]
-        for job in owners:
-            job.effective_priority = priorities[job.table_uri]
+        ending_uris = self._queue.ending_table_uris
+        owner_ids = {uri: job_id for job_id, uris in ending_uris.items() for uri in uris}
+        for job_id, open_job in self._open_jobs.items():
+            owner_ids |= dict.fromkeys(open_job.job.table_uris, job_id)
+        queues = build_table_queues(jobs)
+        owner_ids = {uri: queue[0].job_id for uri, queue in queues.items()} | owner_ids
+        owners = []
+        for job in jobs:
+            if other_ids := [
+                owner_ids[uri] for uri in job.table_uris if owner_ids[uri] != job.job_id
+            ]:
+                job.wait_reason = f"waiting for job {other_ids[0]}, which writes the same table"
+            elif job.can_open and self._time_s >= job.earliest_open_s:
+                waiting_jobs = (item for uri in job.table_uris for item in queues[uri])
+                job.effective_priority = max(item.status.priority for item in waiting_jobs)
+                owners.append(job)
         return owners
+
+    def _list_needed_stages(self, job: Job) -> list[StageSpec]:
+        """Until a job's tables are open, any of them may turn out to need no worker."""
+        if (open_job := self._open_jobs.get(job.job_id)) and open_job.run:
+            return open_job.run.needed_stages
+        tree = StageTree(stages := job.get_spec().stages)
+        return [item for i, item in enumerate(stages) if tree.get_table_mask(i) == tree.table_mask]
 
     def _compute_allocation(
         self, jobs: list[Job], demands: list[JobDemand], offers: list[WorkerOffer]
@@ -526,18 +619,25 @@ class Coordinator:
             if item.run and item.run.has_only_oversized_inputs
         }
 
-    def _describe_demand(self, job: Job) -> JobDemand:
-        open_job, spec = self._open_jobs.get(job.job_id), job.get_spec()
+    def _describe_demand(self, job: Job, specs: list[WorkerSpec]) -> JobDemand:
+        open_job = self._open_jobs.get(job.job_id)
+        priority: float = job.effective_priority
         limit = math.inf
         if open_job and open_job.run:
+            if open_job.run.has_stage_with_only_differing_workers(specs):
+                priority = -math.inf
             work_count = open_job.run.count_pending_work()
             # One worker more than inputs, for the copy of an input that hangs.
+            # A watching job's few inputs would make that worker move and load models each time.
+            spare_count = 0 if job.get_spec().watch_s else 1
             limit = (
-                min(work_count + 1, open_job.run.worker_limit.max_worker_count) if work_count else 0
+                min(work_count + spare_count, open_job.run.worker_limit.max_worker_count)
+                if work_count
+                else 0
             )
         elif open_job and self._time_s > open_job.open_time_s + RESERVATION_TIMEOUT_S:
             limit = 0
-        return JobDemand(job.job_id, spec.stages, job.effective_priority, limit)
+        return JobDemand(job.job_id, self._list_needed_stages(job), priority, limit)
 
     def _assign_unused_worker(self, worker: Worker) -> None:
         """A worker that no job needs joins a running one, which may use it or report it."""
@@ -554,17 +654,12 @@ def _fill_status(open_job: OpenJob, status: JobStatus, time_s: float) -> JobStat
 
 
 def _fill_final_status(
-    open_job: OpenJob | None, totals: tuple[int, int, int], status: JobStatus, time_s: float
+    open_job: OpenJob | None,
+    totals: dict[int, tuple[int, int, int]],
+    status: JobStatus,
+    time_s: float,
 ) -> JobStatus:
     """Count the commits that no run was told of: an aborted one, or those before a restart."""
     if open_job and open_job.run:
         status = _fill_status(open_job, status, time_s)
-    committed_count, error_count, row_count = totals
-    added_count = committed_count + error_count - status.committed_count - status.error_count
-    return replace(
-        status,
-        committed_count=committed_count,
-        error_count=error_count,
-        row_count=row_count,
-        remaining_count=max(status.remaining_count - added_count, 0),
-    )
+    return apply_totals(status, totals)

@@ -1,10 +1,11 @@
 """Derives a job's history from what its workers report, and from their arrivals and departures."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass
 
 from headrace.coordinator.history import EventHistory
-from headrace.coordinator.statistics import UNRESPONSIVE_S
+from headrace.coordinator.silence import MIN_REPORTED_SILENCE_S, StageSilence, describe_silence
 from headrace.protocol.messages.control import Heartbeat, ReturnInputs
 from headrace.protocol.messages.status import EventKind, WorkerLifecycle
 from headrace.protocol.transport.framing import KEEPALIVE_INTERVAL_S, MAX_PARTITIONED_INTERVALS
@@ -12,11 +13,13 @@ from headrace.storage.failures import OUTAGE_NOTICE
 
 # Above the intervals at which a continuing fault is reported again.
 OUTAGE_INCIDENT_TIMEOUT_S = 6.0
-PARTITION_INCIDENT_TIMEOUT_S = 12.0
+NETWORK_PARTITION_INCIDENT_TIMEOUT_S = 12.0
 # A link to a worker that is still alive this long afterwards failed because of the network.
 PEER_LIVENESS_DELAY_S = 1.0
 # Peers close their links to a lost worker. If it returns, its own ends time out within this long.
 STALE_LINK_TIMEOUT_S = 1.25 * MAX_PARTITIONED_INTERVALS * KEEPALIVE_INTERVAL_S
+# After a pause of the coordinator, a worker that disconnects is lost only once this has passed.
+RECONNECTION_TIMEOUT_S = 10.0
 
 _DEPARTURES: dict[WorkerLifecycle, tuple[EventKind, str]] = {
     "moved": ("worker_moved", "the worker left for another job"),
@@ -45,8 +48,28 @@ class RunObserver:
         self._lost_ids: set[str] = set()
         # By worker that was lost and has returned: until when its failed links may be stale ones.
         self._stale_link_deadlines_s: dict[str, float] = {}
+        # Set after a pause of the coordinator, whose workers close their connections and run on.
+        self._reconnection_deadline_s = -math.inf
+        # By worker that has disconnected before that deadline: the time, and its leased inputs.
+        self._disconnections: dict[str, tuple[float, int]] = {}
 
-    def record_arrival(self, worker_id: str, time_s: float) -> None:
+    def record_pause(self, duration_s: float, time_s: float) -> None:
+        """Record that the coordinator did not run for the `duration_s` before `time_s`."""
+        text = f"the coordinator did not run for {duration_s:.0f} s"
+        self._history.record_event("coordinator_paused", text, age_s=duration_s)
+        self._reconnection_deadline_s = time_s + RECONNECTION_TIMEOUT_S
+
+    def handle_tick(self, time_s: float) -> None:
+        if time_s >= self._reconnection_deadline_s:
+            for worker_id in list(self._disconnections):
+                self._confirm_loss(worker_id, time_s)
+
+    def record_arrival(self, worker_id: str, time_s: float, *, has_run: bool) -> None:
+        """With `has_run`, the worker has reconnected and still has its attempts."""
+        if has_run:
+            self._disconnections.pop(worker_id, None)
+        elif worker_id in self._disconnections:
+            self._confirm_loss(worker_id, time_s)
         if worker_id in self._lost_ids:
             self._lost_ids.remove(worker_id)
             self._stale_link_deadlines_s[worker_id] = time_s + STALE_LINK_TIMEOUT_S
@@ -75,7 +98,7 @@ class RunObserver:
                 "partition",
                 f"the network is partitioned: worker {failure.reporter_id} cannot reach worker "
                 f"{worker_id}, although the coordinator reaches both",
-                timeout_s=PARTITION_INCIDENT_TIMEOUT_S,
+                timeout_s=NETWORK_PARTITION_INCIDENT_TIMEOUT_S,
                 repeated_count=failure.repeated_count,
             )
 
@@ -93,13 +116,29 @@ class RunObserver:
 
     def record_absence(self, worker_id: str, absence_s: float) -> None:
         """Record the loss of a worker that has not connected since a takeover `absence_s` ago."""
+        if worker_id in self._disconnections:
+            return
         self._history.set_worker_state(worker_id, "lost")
         text = "the worker did not return after the takeover; the exact time of its loss is unknown"
         self._history.record_event(
             "worker_lost", text, worker_id=worker_id, repeated_count=None, age_s=absence_s
         )
 
-    def record_departure(self, worker_id: str, state: WorkerLifecycle, leased_count: int) -> None:
+    def record_departure(
+        self, worker_id: str, state: WorkerLifecycle, leased_count: int, time_s: float
+    ) -> None:
+        if state == "lost" and time_s < self._reconnection_deadline_s:
+            self._disconnections[worker_id] = time_s, leased_count
+        else:
+            self._confirm_departure(worker_id, state, leased_count)
+
+    def _confirm_loss(self, worker_id: str, time_s: float) -> None:
+        disconnection_s, leased_count = self._disconnections.pop(worker_id)
+        self._confirm_departure(worker_id, "lost", leased_count, time_s - disconnection_s)
+
+    def _confirm_departure(
+        self, worker_id: str, state: WorkerLifecycle, leased_count: int, age_s: float = 0.0
+    ) -> None:
         repeated_count = min(self._started_counts.pop(worker_id, 0), leased_count)
         failure = self._link_failures.pop(worker_id, None)
         earlier_count = self._abandoned_counts.pop(worker_id, 0)
@@ -110,7 +149,7 @@ class RunObserver:
         if state in _DEPARTURES:
             kind, text = _DEPARTURES[state]
             event = self._history.record_event(
-                kind, text, worker_id=worker_id, repeated_count=repeated_count
+                kind, text, worker_id=worker_id, repeated_count=repeated_count, age_s=age_s
             )
             event.repeated_count = repeated_count + earlier_count  # The total has these already.
 
@@ -132,11 +171,14 @@ def report_outage(history: EventHistory, text: str, age_s: float = 0.0) -> None:
     history.report_incident("store_outage", text, age_s=age_s, timeout_s=OUTAGE_INCIDENT_TIMEOUT_S)
 
 
-def report_hang(history: EventHistory, stage_name: str | None) -> None:
-    """Record that the calls of `stage_name` hang, unless another incident explains it."""
-    for incident in history.list_incidents():
-        if incident.stage != stage_name or incident.kind == "circuit_open":
-            history.end_incident("stage_unresponsive", stage=incident.stage)
-    if stage_name and not history.list_incidents():
-        text = f"the calls of stage {stage_name!r} take far longer than its earlier ones, or fail"
-        history.report_incident("stage_unresponsive", text, stage=stage_name, age_s=UNRESPONSIVE_S)
+def report_silences(history: EventHistory, silences: dict[str, StageSilence]) -> None:
+    """Keep an incident for each silent stage whose calls wait, unless another names the cause."""
+    has_cause = any(item.kind != "stage_unresponsive" for item in history.list_incidents())
+    for name, silence in silences.items():
+        if has_cause or not silence.reported_s:
+            history.end_incident("stage_unresponsive", stage=name)
+        elif silence.is_waiting:
+            text = f"{describe_silence(name, MIN_REPORTED_SILENCE_S)} or more"
+            history.report_incident(
+                "stage_unresponsive", text, stage=name, age_s=silence.duration_s
+            )

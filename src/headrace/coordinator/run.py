@@ -1,5 +1,6 @@
-"""One job on its open manifest and table: routes worker messages, and decides when it ends."""
+"""One job on its open manifest and tables: routes worker messages, and decides when it ends."""
 
+import itertools
 import math
 import sys
 from typing import assert_never
@@ -9,46 +10,39 @@ from pyroaring import BitMap
 
 from headrace.coordinator.agreement import Agreement
 from headrace.coordinator.attribution.canaries import CanaryLeases
-from headrace.coordinator.attribution.error_rate import ErrorRateGuard
 from headrace.coordinator.attribution.hosts import ExpectedWorkers, StageHosts
 from headrace.coordinator.attribution.policy import FailurePolicy
 from headrace.coordinator.attribution.records import PolicyContext
 from headrace.coordinator.commands import FinishRun, Outbox
-from headrace.coordinator.commit.outcomes import OutcomeArbiter
-from headrace.coordinator.commit.progress import JobProgress
-from headrace.coordinator.commit.queue import CommitQueue
-from headrace.coordinator.commit.replacements import ReplacementBuffer
+from headrace.coordinator.commit.progress import JobProgress, TableProgress
 from headrace.coordinator.commit.rewrites import RewriteLeases
-from headrace.coordinator.commit.stored_parts import PartRegistry
-from headrace.coordinator.commit.type_conflicts import TypeConflicts
 from headrace.coordinator.events import (
     ManifestExtension,
-    OutputsCompared,
+    PollResult,
     RunSnapshot,
-    SampleSelected,
-    VerdictApplied,
 )
 from headrace.coordinator.growth.manifest_growth import ManifestGrowth
+from headrace.coordinator.growth.source_watch import SourceWatch
 from headrace.coordinator.logs import redact_and_truncate
-from headrace.coordinator.observer import report_hang
-from headrace.coordinator.replay.job_replay import JobReplay
-from headrace.coordinator.replay.routes import RoutePlanner
-from headrace.coordinator.replay.samples import Sample
-from headrace.coordinator.replay.trial import TrialContext, Verdict
-from headrace.coordinator.replay.worker_checks import WorkerChecks
+from headrace.coordinator.observer import report_silences
+from headrace.coordinator.replay.admissions import Admissions
 from headrace.coordinator.scheduling.concurrency import SHARE_EXPIRY_S, CallLimits
 from headrace.coordinator.scheduling.delivery import DeliveryMonitor
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
-from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.coordinator.scheduling.needed_tables import NeededTables
+from headrace.coordinator.scheduling.network_partitions import NetworkPartitionMonitor
 from headrace.coordinator.scheduling.pairing import Pairing
-from headrace.coordinator.scheduling.partitions import PartitionMonitor
+from headrace.coordinator.scheduling.pending_tables import PendingTables, unite_positions
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.coordinator.scheduling.unserved_stages import UnservedStages
 from headrace.coordinator.scheduling.worker_limit import WorkerLimit
+from headrace.coordinator.table_run import RunServices
+from headrace.coordinator.table_set import TableSet
 from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import FailedInput
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
-from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.protocol.messages.status import JobState, JobStatus, WorkerStatus
 
 # How long a cancelled or failed run waits for its accepted outcomes to be committed.
@@ -56,11 +50,11 @@ STOP_TIMEOUT_S = 3.0
 # A large cluster takes seconds to reconnect. Leasing waits while workers still report their inputs,
 # which would otherwise go to other workers and run twice.
 RECOVERY_EXTENSION_PER_WORKER_S = 0.002
-MAX_RECOVERY_S = 8.0
+# The limit of that wait. It grows by more than each worker's handshake and registration take.
+MAX_RECOVERY_S, MAX_RECOVERY_PER_WORKER_S = 8.0, 0.01
 # A successor continues the saved counts of losses.
 _LOSS_SAVE_DELAY_S = 1.0
 
-_NO_WORKERS = "waiting for a worker to connect"
 _REWRITING = "the workers are rewriting files of the table"
 _AUDITING = "checking the manifest for repeated ids before the first commit"
 _BORROWING = "waiting for the votes of more workers, because a file, a library or a row differs"
@@ -71,38 +65,34 @@ class Run:
     """Call `issue_due_commands` after each event. Leasing starts at `recovery_end_s`."""
 
     def __init__(
-        self, job: Job, snapshot: RunSnapshot, outbox: Outbox, time_s: float, recovery_end_s: float
+        self,
+        job: Job,
+        snapshots: list[RunSnapshot],
+        outbox: Outbox,
+        time_s: float,
+        recovery_end_s: float,
     ) -> None:
-        assert job.spec is not None
-        self.run_id = run_id = snapshot.run_id
+        self.run_id = run_id = snapshots[0].run_id
         self._job = job
-        self._spec = spec = job.spec
-        self._epoch = snapshot.epoch
+        self._spec = spec = job.get_spec()
         self._outbox = outbox
         self._recovery_end_s = recovery_end_s
         self._recovery_deadline_s = time_s + MAX_RECOVERY_S
-        self._progress = progress = JobProgress(spec, snapshot, time_s)
+        self._previous_worker_count = len(job.history.list_active_workers()) * job.is_recovered
+        progresses = [TableProgress(spec, snapshot) for snapshot in snapshots]
+        self._progress = JobProgress(spec, snapshots, progresses, time_s)
         self._membership = Membership(spec.stages)
-        self.agreement = Agreement(
-            run_id,
-            spec,
-            snapshot.observations,
-            self._membership,
-            outbox,
-            job_id=job.job_id,
-            electorate=job.electorate,
-        )
-        self._is_invalidating = False
-        groups = snapshot.replacement_groups
-        self.leases = LeaseTable(progress.initial_positions, [group.positions for group in groups])
+        self._pending = PendingTables(progress.remaining for progress in progresses)
+        groups = [group.positions for item in snapshots for group in item.replacement_groups]
+        self.leases = LeaseTable(unite_positions(self._pending.outstanding), groups)
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
         self._limits = CallLimits(self._membership, time_s + SHARE_EXPIRY_S * job.is_recovered)
         self.worker_limit = WorkerLimit(self._membership)
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
-        self._partitions = PartitionMonitor(
+        self._network_partitions = NetworkPartitionMonitor(
             self._membership, self.scheduler, self._limits, self._pairing, job
         )
-        self._canaries = CanaryLeases(self.scheduler, snapshot.outputs)
+        self._canaries = CanaryLeases(self.scheduler, [item.outputs for item in snapshots])
         self._hosts = StageHosts(
             self._membership, self._limits, self.scheduler, job.find_spare_budget
         )
@@ -113,94 +103,77 @@ class Run:
             has_spare_worker=job.has_spare_worker,
             hosts=self._hosts,
             leases=self.leases,
+            pending=self._pending,
             scheduler=self.scheduler,
             canaries=self._canaries,
             history=job.history,
             stages=spec.stages,
-            earlier_errors=snapshot.errors,
+            earlier_errors=[snapshot.errors for snapshot in snapshots],
             retries_errors=spec.retry_errors,
-            accepts_all_errors=spec.max_error_rate == 1,
+            tolerant_mask=sum(
+                (item.max_error_rate == 1) << i for i, item in enumerate(spec.tables)
+            ),
             start_s=time_s,
         )
         self._failures = FailurePolicy(policy_context)
         self._escalation = self._failures.escalation
         self._tick_s = time_s
-        self._commits = CommitQueue(
-            job.job_id,
-            run_id,
-            outbox,
-            ReplacementBuffer(groups, self.leases, is_recovered=job.is_recovered),
-            self.agreement.list_observations,
-        )
-        self._parts = outbox.part_finders[run_id] = PartRegistry(job.job_id, outbox)
-        self._parts.add_parts(snapshot.stored_parts, self.leases.outstanding)
         self.rewrites = RewriteLeases(job.job_id, run_id, outbox, self._expects_larger_writer)
-        # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly
-        # failing inputs to the next one.
-        self._error_guard = ErrorRateGuard(
-            spec.max_error_rate, snapshot.errors, len(snapshot.outputs), progress.error_count
+        self._admissions = Admissions(
+            self._membership, self._limits, job.history, self._admit_worker
         )
-        self._type_conflicts = TypeConflicts(
-            spec.stages[-1].name,
-            accepts_all_errors=policy_context.accepts_all_errors,
-            retype_count=job.retype_count,
+        services = RunServices(
+            job=job,
+            outbox=outbox,
+            progress=self._progress,
+            leases=self.leases,
+            pending=self._pending,
+            scheduler=self.scheduler,
+            limits=self._limits,
+            hosts=self._hosts,
+            canaries=self._canaries,
+            failures=self._failures,
+            admissions=self._admissions,
+            exclude_worker=self._exclude_worker,
+            trial_ids=itertools.count(),
         )
-        self._outcomes = OutcomeArbiter(
-            schema=snapshot.schema,
+        self.tables = TableSet(services, snapshots, progresses, time_s)
+        self._growth = ManifestGrowth(
+            job.job_id,
+            snapshots[0],
+            outbox,
             leases=self.leases,
             scheduler=self.scheduler,
-            failure_policy=self._failures,
-            error_guard=self._error_guard,
-            commits=self._commits,
-            type_conflicts=self._type_conflicts,
-            logs=job.logs,
-            outbox=outbox,
+            tables=self.tables,
+        )
+        self._watch = SourceWatch(
+            job.job_id, spec.watch_s, outbox, leases=self.leases, tables=self.tables, time_s=time_s
+        )
+        working = [table for table in self.tables if table.has_work]
+        self._admissions.checks.update((table.index, table.checks) for table in working)
+        # An attempt that an earlier coordinator has leased may run for a table that is finished.
+        resumed_mask = sum(bool(item.outcome_count) << i for i, item in enumerate(progresses))
+        self._needed = NeededTables(
+            self._membership, self.leases, self.scheduler, self.tables.work_mask | resumed_mask
+        )
+        self.agreement = Agreement(
+            run_id,
+            spec,
+            [table.record for table in working],
+            self._membership,
+            outbox,
+            electorate=job.electorate,
         )
         # The workers that the job had under an earlier coordinator, and that have not returned.
         self._absent_workers = ExpectedWorkers()
         for record, absence_s in job.history.list_expected_workers():
             self._absent_workers.add_worker(record, time_s - absence_s)
             self._hosts.absent.add_worker(record, time_s - absence_s)
-        self._is_audited = snapshot.is_audited
-        routes = RoutePlanner(self._hosts, self.scheduler)
-        self._trials = TrialContext(
-            job.job_id,
-            max(snapshot.input_count, snapshot.position_limit),
-            self._hosts,
-            routes,
-            self._canaries,
-            outbox,
-            self.agreement,
-            time_s,
-        )
-        self.replay = JobReplay(job, self._trials, snapshot, len(progress.initial_positions))
-        self._checks = WorkerChecks(
-            job,
-            self._trials,
-            self._limits,
-            self.replay,
-            snapshot,
-            admit_worker=self._admit_worker,
-            exclude_worker=self._exclude_worker,
-        )
-        self._growth = ManifestGrowth(
-            job.job_id,
-            snapshot,
-            outbox,
-            leases=self.leases,
-            scheduler=self.scheduler,
-            commits=self._commits,
-            progress=progress,
-            has_sample=lambda: self.replay.sample is not None,
-        )
-        # The error guard and the failure policy share this bitmap.
-        self._earlier_errors = snapshot.errors
-        # Bundles that await the audit, with their workers' ids.
-        self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
         self._delivery = DeliveryMonitor(self._membership)
         self._unserved = UnservedStages(job, self._membership, self._expects_worker)
-        if snapshot.committed_count:
-            self._unserved.record_output(time_s)
+        for index, snapshot in enumerate(snapshots):
+            if snapshot.committed_count:
+                self._unserved.record_output(index, time_s)
         # The drained workers that await `AllowExit`.
         self._exiting_ids: set[str] = set()
         # Every remaining input has waited for a larger worker, and may now be running on one.
@@ -208,18 +181,28 @@ class Run:
         self._is_finishing = False
         self._result: tuple[JobState, str] | None = None
         self._stop_deadline_s = math.inf
+        if self._previous_worker_count:
+            self._extend_recovery(time_s)
 
     @property
     def awaits_larger_worker(self) -> bool:
         return bool(self._escalation.describe_wait())
 
     @property
-    def _may_commit(self) -> bool:
-        return self._is_audited and not (self.replay.is_running or self._is_invalidating)
+    def must_reopen(self) -> bool:
+        return self.tables.must_reopen or self._watch.must_reopen
+
+    @property
+    def needed_stages(self) -> list[StageSpec]:
+        return self._membership.needed_stages
+
+    @property
+    def heartbeats(self) -> dict[str, control.Heartbeat]:
+        return self._progress.statistics.heartbeats
 
     @property
     def _has_inputs_to_run(self) -> bool:
-        return not self.leases.is_complete or self.replay.is_running
+        return not self.leases.is_complete or bool(self.tables.replay_count)
 
     def add_worker(
         self,
@@ -234,20 +217,21 @@ class Run:
             self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
             return
         positions = registration.positions if registration else BitMap()
-        admission = self._checks.add_worker(spec, registration.admission if registration else None)
+        admission = self._admissions.add_worker(
+            spec, registration.admission if registration else None
+        )
         start = control.StartRun(
             self.run_id,
             self._spec.stages,
             b"" if has_module_archive else self._spec.module_archive,
-            self._spec.table_uri,
-            self._epoch,
-            self._outcomes.schema,
+            [table.target for table in self.tables],
             time_s - self._progress.start_time_s,
             self._job.job_id,
             admission,
+            self.tables.work_mask,
+            self._spec.requirements,
         )
         self._outbox.send_message(spec.worker_id, start)
-        self._unserved.add_worker(spec, time_s)
         self._membership.add_worker(spec)
         self.agreement.add_worker(spec)
         self._hosts.record_return(spec.worker_id)
@@ -261,8 +245,7 @@ class Run:
         self._limits.add_worker(spec.worker_id)
         self.scheduler.set_share(spec.worker_id, self._limits.has_share(spec.worker_id, 0))
         if positions:
-            end_s = time_s + RECOVERY_EXTENSION_PER_WORKER_S * len(self._membership.workers)
-            self._recovery_end_s = max(self._recovery_end_s, min(end_s, self._recovery_deadline_s))
+            self._extend_recovery(time_s)
         self._restart_if_unchecked(spec.worker_id, time_s)
 
     def refuse_worker(self, spec: WorkerSpec, fault: str, time_s: float) -> None:
@@ -288,7 +271,7 @@ class Run:
     def handle_message(
         self, spec: WorkerSpec, message: control.WorkerMessage, time_s: float
     ) -> None:
-        assert not isinstance(message, control.Register | control.ReportIdle)
+        assert isinstance(message, control.RunMessage)
         worker_id = spec.worker_id
         if message.run_id != self.run_id or worker_id in self._job.exclusions:
             return
@@ -304,8 +287,8 @@ class Run:
                 positions = BitMap([message.position])
                 self._outbox.send_lease(spec, self.run_id, positions, is_requested=True)
             case control.ReportBundle():
-                self._record_upload(worker_id, time_s)
-                self._handle_bundle(worker_id, message, time_s)
+                self._record_upload(worker_id, message.bundle.table_index, time_s)
+                self.tables[message.bundle.table_index].handle_bundle(worker_id, message, time_s)
             case control.ReturnInputs():
                 if peer_id := message.lost_worker_id:
                     self._failures.record_lost_link(worker_id, peer_id, message.positions, time_s)
@@ -313,17 +296,18 @@ class Run:
             case control.ReportRestarts() | control.ReportDrained():
                 return  # Only the history records them.
             case control.ReportFailures():
-                self._outcomes.handle_failures(worker_id, message.inputs, time_s)
+                self._handle_failures(worker_id, message.inputs, time_s)
             case control.ReportCanaries():
                 self._handle_canaries(worker_id, message, time_s)
             case control.ReportParts():
-                self._handle_parts(worker_id, message, time_s)
+                for table_index in self.tables.handle_parts(message, time_s):
+                    self._record_upload(worker_id, table_index, time_s)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
             case control.ReportScan():
                 self._growth.handle_report(worker_id, message)
             case control.ReportObservations():
-                self.agreement.handle_report(worker_id, message)
+                self.agreement.handle_report(worker_id, self._defer_changed_files(spec, message))
                 self._exclude_differing_workers(time_s)
             case control.ReportFault():
                 self._handle_fault(spec, message, time_s)
@@ -335,38 +319,19 @@ class Run:
                 self.rewrites.add_writer(spec, time_s)
             case _:
                 assert_never(message)
-        self._outcomes.reject_proven_inputs(time_s)
+        self.tables.reject_proven_inputs(time_s)
         if time_s >= self._recovery_end_s:
             self._escalation.suspects.lease_suspects(worker_id, time_s)
 
-    def finish_audit(self, duplicates: BitMap) -> None:
-        self._is_audited = True
-        self._progress.record_duplicates(len(duplicates))
-        self._outcomes.drop_inputs(duplicates)
-        self._error_guard.discard_entries(duplicates)
+    def extend_manifest(self, extensions: list[ManifestExtension], time_s: float) -> None:
+        self._progress.input_count = extensions[0].stop
+        self._growth.add_extensions(extensions, time_s)
 
-    def extend_manifest(self, extension: ManifestExtension, time_s: float) -> None:
-        self._earlier_errors |= extension.errors
-        self._error_guard.success_count += len(extension.outputs)
-        self._canaries.outputs |= extension.outputs
-        self._growth.add_extension(extension, time_s)
-
-    def finish_commit(self, errors: list[ErrorEntry]) -> None:
-        if self._commits.is_checking_types:
-            self._outcomes.reject_conflicting_inputs()
-        bundles = self._commits.finish_commit()
-        self._progress.record_commit(bundles, errors)
-        self._parts.remove_outcomes(bundles, errors)
-        self._checks.recent_outputs.record_commit(bundles)
-
-    def handle_replay_event(self, event: SampleSelected | OutputsCompared | VerdictApplied) -> None:
-        if isinstance(event, SampleSelected):
-            self.replay.sample = Sample(event.positions, event.row_counts)
-            self._checks.request_advance()
-        elif isinstance(event, OutputsCompared):
-            self._trials.handle_comparison(event)
-        else:
-            self.replay.finish_verdict()
+    def handle_poll(self, result: PollResult, time_s: float) -> None:
+        if result.extensions:
+            self._progress.input_count = result.extensions[0].stop
+            self.has_only_oversized_inputs = False
+        self._watch.handle_result(result, time_s)
 
     def request_stop(self, state: JobState, message: str, time_s: float) -> None:
         """Accept no more outcomes, and end in `state` once the accepted ones are committed."""
@@ -375,80 +340,92 @@ class Run:
 
     def handle_tick(self, time_s: float) -> None:
         self.scheduler.handle_tick(time_s)
-        self._partitions.handle_tick(time_s)
+        self._network_partitions.handle_tick(time_s)
         self.rewrites.handle_tick(time_s)
         self._growth.handle_tick(time_s)
         if self._limits.rebalance_shares(time_s):
             self._pairing.invalidate_routes()
             for worker_id in self._membership.workers_by_stage[0]:
                 self.scheduler.set_share(worker_id, self._limits.has_share(worker_id, 0))
-            for worker_id in self._checks.list_partly_checked_workers():
+            for worker_id in self._admissions.list_partly_checked_workers():
                 self._restart_if_unchecked(worker_id, time_s)
-        self._checks.request_advance()
+        if time_s >= self._recovery_end_s:
+            self._release_finished_tables()
+        self._admissions.request_advance()
+        if self._watch.is_enabled and (wait := self._admissions.describe_wait()) and wait[1]:
+            self._watch.record_difference()
         self._tick_s = time_s
         self._failures.handle_tick(time_s)
         self.has_only_oversized_inputs |= self.awaits_larger_worker
-        self._outcomes.reject_proven_inputs(time_s)
+        self.tables.reject_proven_inputs(time_s)
         self._exclude_faulty_workers(time_s)
         self._pairing.set_transient_errors(self._failures.list_transient_errors())
         if self._progress.statistics.is_sample_due(time_s):
             totals = self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
             self.worker_limit.record_sample(totals, time_s)
-            report_hang(self._job.history, self._progress.statistics.find_unresponsive_stage())
+            report_silences(self._job.history, self._progress.statistics.silences)
 
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
         if time_s >= self._recovery_end_s:
             self._growth.advance(time_s, is_stopping=self._result is not None)
-        if self._has_inputs_to_run and self._result is None and time_s >= self._recovery_end_s:
+        # A watching job loads its models and checks its workers before an input arrives.
+        expects_inputs = self._has_inputs_to_run or self._watch.is_enabled
+        if expects_inputs and self._result is None and time_s >= self._recovery_end_s:
             self._advance_agreement(time_s)
-            self._trials.time_s = time_s
-            self._checks.advance()
-            self._pairing.set_paused(self._checks.is_awaited)
-            self.replay.advance(is_complete=self.leases.is_complete)
-        if self._held_reports and self._may_commit:
-            reports, self._held_reports = self._held_reports, {}
-            for worker_id, report in reports.values():
-                self._handle_bundle(worker_id, report, time_s)
+            self.tables.advance_replays(time_s)
+            self._pairing.set_paused(self._admissions.is_awaited)
+        for table in self.tables:
+            table.release_held_reports(time_s)
         if self._result is None and (message := self._find_job_fault(time_s)):
             self.request_stop("failed", message, time_s)
-        if self._exiting_ids and (self._commits.is_empty or self._membership.workers_by_stage[-1]):
+        if self._exiting_ids and (
+            self._membership.workers_by_stage[-1]
+            or all(table.commits.is_empty for table in self.tables)
+        ):
             self._allow_exits()
         self.rewrites.grant_leases(time_s)
         elapsed_s = time_s - self._progress.start_time_s
         if self._result is not None:
-            if not self._may_commit:
-                return self._result
-            self._commits.start_commit(elapsed_s, is_urgent=True)
-            is_settled = self._commits.is_empty and not self._is_finishing
+            are_flushed = [table.flush_outcomes(elapsed_s) for table in self.tables]
+            is_settled = all(are_flushed) and not self._is_finishing
             return self._result if is_settled or time_s >= self._stop_deadline_s else None
 
-        is_complete = self.leases.is_complete
         if time_s >= self._recovery_end_s:
+            self._watch.advance(time_s)
             self._failures.issue_due_leases(time_s)
             self.scheduler.dispatch_leases(time_s)
+            self._pairing.schemas = tuple([table.outcomes.schema for table in self.tables])
             self._pairing.send_assignments(
                 time_s, self.scheduler.list_isolated_workers(), is_ending=self.scheduler.is_ending
             )
-        if self._may_commit:
-            self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))
-            type_check = self._type_conflicts.build_check(
-                self._error_guard.success_count, is_complete=is_complete
-            )
-            is_final = is_complete and self._error_guard.is_empty and type_check is None
-            self._commits.start_commit(
+        are_finished = [
+            table.start_commit(
                 elapsed_s,
-                is_urgent=is_complete or bool(self._exiting_ids),
-                is_final=is_final,
-                type_check=None if self._growth.is_replacing else type_check,
+                is_urgent=bool(self._exiting_ids),
+                may_check_types=not self._growth.is_replacing(table.index),
             )
-            if is_final and self._commits.is_empty and not self._is_finishing:
-                self._is_finishing = True
-                self._outbox.add_command(FinishRun(self._job.job_id))
+            for table in self.tables
+        ]
+        if all(are_finished) and not self._is_finishing:
+            self._is_finishing = True
+            self._outbox.add_command(FinishRun(self._job.job_id))
         return None
+
+    def is_recovering(self, time_s: float) -> bool:
+        """Return whether the workers of an earlier coordinator may still be reconnecting."""
+        return time_s < self._recovery_end_s
 
     def is_awaited_worker(self, spec: WorkerSpec) -> bool:
         return self._escalation.is_awaited_worker(spec)
+
+    def has_stage_with_only_differing_workers(self, specs: list[WorkerSpec]) -> bool:
+        """Return whether the run can make no progress on the workers with `specs`."""
+        ids = {key for checks in self._admissions.checks.values() for key in checks.differing_ids}
+        return bool(ids) and any(
+            all(spec.worker_id in ids for spec in specs if spec.can_run(stage))
+            for stage in self.needed_stages
+        )
 
     def has_call_share(self, worker_id: str) -> bool:
         return self._limits.has_any_share(worker_id)
@@ -457,14 +434,20 @@ class Run:
         """Return the number of inputs, rewrite tasks and replays that need a worker."""
         if self.leases.is_open:
             return sys.maxsize  # One unfinished scan may yield inputs for any number of workers.
-        return len(self.leases.outstanding) + self.rewrites.pending_count + self.replay.is_running
+        count = len(self.leases.outstanding) + self.rewrites.pending_count
+        if self._watch.is_idle:
+            return count  # Its replay can wait for an unused worker, or for the first input.
+        return count + self.tables.replay_count
 
     def count_missing_voters(self) -> dict[int, int]:
         """Return by stage index how many workers a vote must borrow. It keeps the members too."""
-        if self._result or not self._has_inputs_to_run:
+        if self._result or not self._has_inputs_to_run or self._watch.is_idle:
             return {}
-        first, second = self.agreement.missing_voter_counts, self._checks.missing_voter_counts
-        return {key: max(first.get(key, 0), second.get(key, 0)) for key in first | second}
+        counts = dict(self.agreement.missing_voter_counts)
+        for checks in self._admissions.checks.values():
+            for index, count in checks.missing_voter_counts.items():
+                counts[index] = max(counts.get(index, 0), count)
+        return counts
 
     def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
         """Return `status` with the run's progress, and with what the run is waiting for."""
@@ -472,8 +455,7 @@ class Run:
             status = replace(status, open_circuits=self._failures.list_open_circuits(time_s))
             status = replace(status, is_waiting=bool(status.open_circuits) or self._is_blocked())
             if stages := self._list_awaited_stages():
-                has_workers = bool(self._membership.workers)
-                message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
+                message = self._membership.describe_wait(stages)
                 message = self._job.exclusions.describe_wait(stages[0], time_s) or message
                 status = replace(status, message=message)
             elif status.open_circuits:
@@ -484,23 +466,23 @@ class Run:
                 status = replace(status, message=_REWRITING)
             elif self.count_missing_voters():
                 status = replace(status, message=_BORROWING)
-            elif not self._is_audited:
+            elif not all(table.is_audited for table in self.tables):
                 status = replace(status, message=_AUDITING)
-            elif self.replay.is_running:
+            elif self.tables.replay_count:
                 status = replace(status, message=_REPLAYING)
-            elif not self.leases.is_complete and (wait := self._checks.describe_wait()):
+            elif not self.leases.is_complete and (wait := self._admissions.describe_wait()):
                 status = replace(status, message=wait[0], is_waiting=status.is_waiting or wait[1])
             elif message := self._escalation.describe_wait():
                 status = replace(status, message=message, is_waiting=True)
+            status = replace(status, message=status.message or self._watch.describe_state())
+        held_count = max(table.commits.held_count for table in self.tables)
         status = replace(
             status,
-            held_count=0 if status.has_ended else self._commits.held_count,
-            pending_rewrite_count=0 if status.has_ended else self.rewrites.pending_count,
+            held_count=0 if status.has_ended else held_count,
+            pending_rewrite_count=0 if status.has_ended else self.rewrites.count_pending_files(),
             finished_rewrite_count=self.rewrites.finished_count,
         )
-        status = replace(
-            status, message=status.message or self.replay.notice or self._checks.notice
-        )
+        status = replace(status, message=status.message or self.tables.describe_notices())
         return self._growth.fill_status(self._progress.fill_status(status, time_s))
 
     def get_worker_status(self, spec: WorkerSpec) -> WorkerStatus:
@@ -511,8 +493,15 @@ class Run:
             peak_bytes=heartbeat.peak_bytes if heartbeat else 0,
             leased_count=len(self.leases.get_positions(spec.worker_id)),
             fault=self._job.exclusions.get_fault(spec.worker_id)
-            or self._checks.get_fault(spec.worker_id),
+            or self._admissions.get_fault(spec.worker_id),
         )
+
+    def _extend_recovery(self, time_s: float) -> None:
+        worker_count = len(self._membership.workers)
+        expected_count = max(worker_count, self._previous_worker_count)
+        end_s = time_s + RECOVERY_EXTENSION_PER_WORKER_S * expected_count
+        deadline_s = self._recovery_deadline_s + MAX_RECOVERY_PER_WORKER_S * worker_count
+        self._recovery_end_s = max(self._recovery_end_s, min(end_s, deadline_s))
 
     def _handle_heartbeat(
         self, spec: WorkerSpec, heartbeat: control.Heartbeat, time_s: float
@@ -524,22 +513,24 @@ class Run:
         if fault := self._delivery.find_fault(spec.worker_id, heartbeat, time_s):
             self._exclude_worker(spec, fault, time_s)
             return
-        if self._partitions.check_stall(spec.worker_id, heartbeat.is_writer_stalled, time_s):
+        if self._network_partitions.check_stall(
+            spec.worker_id, heartbeat.is_writer_stalled, time_s
+        ):
             heartbeat = replace(heartbeat, is_writer_stalled=True)
             self._limits.avoid_stalled_worker(spec.worker_id, time_s)
-        self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
+        self.scheduler.record_heartbeat(spec.worker_id, heartbeat, time_s)
         self.rewrites.record_heartbeat(spec.worker_id, time_s)
         self._failures.record_heartbeat(spec.worker_id, heartbeat, time_s)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
         if heartbeat.unreachable_worker_ids:
-            self._handle_partition(spec.worker_id, heartbeat, time_s)
+            self._handle_network_partition(spec.worker_id, heartbeat, time_s)
 
-    def _handle_partition(
+    def _handle_network_partition(
         self, worker_id: str, heartbeat: control.Heartbeat, time_s: float
     ) -> None:
         blocking_ids = self._pairing.list_blocking_peers(worker_id, heartbeat)
-        if pair := self._partitions.record_failed_dials(
+        if pair := self._network_partitions.record_failed_dials(
             worker_id, heartbeat.unreachable_worker_ids, blocking_ids, time_s
         ):
             spec, fault = self._membership.workers[pair[0]], f"it cannot reach worker {pair[1]}"
@@ -562,9 +553,33 @@ class Run:
         self._exclude_differing_workers(time_s)
         if self.agreement.fault:
             self.request_stop("failed", self.agreement.fault, time_s)
-        elif self.agreement.change and not self._is_invalidating:
-            self._is_invalidating = True
-            self.replay.reject_pipeline(Verdict("different", {}, (self.agreement.change,)))
+        else:
+            for table in self.tables:
+                table.invalidate_if_changed()
+
+    def _defer_changed_files(
+        self, spec: WorkerSpec, report: control.ReportObservations
+    ) -> control.ReportObservations:
+        """Return `report` without the files that may have changed with the input of a canary.
+
+        Their executor waits until a poll has shown whether that input has changed.
+        """
+        if not (self._watch.is_enabled and (positions := self._canaries.list_running_positions())):
+            return report
+        changed = list(filter(self.agreement.contradicts_input_file, report.observed))
+
+        def handle_answer(has_input_changed: bool) -> None:
+            if spec.worker_id not in self._membership.workers:
+                return
+            if has_input_changed:
+                self._restart_worker(spec, self._tick_s)
+            else:
+                deferred = control.ReportObservations(self.run_id, observed=changed)
+                self.agreement.handle_report(spec.worker_id, deferred)
+
+        if changed:
+            self._watch.query_changes(positions, handle_answer)
+        return replace(report, observed=[item for item in report.observed if item not in changed])
 
     def _exclude_differing_workers(self, time_s: float) -> None:
         for spec, fault in self.agreement.take_worker_faults():
@@ -581,27 +596,25 @@ class Run:
             self._job.exclusions.cancel_expiry(spec.worker_id)
         self._unserved.record_fault(spec, may_be_outage=may_be_outage)
 
-    def _record_upload(self, worker_id: str, time_s: float) -> None:
-        self._partitions.record_upload(worker_id)
-        self._delivery.record_upload(worker_id, time_s)
-        self._unserved.record_output(time_s)
+    def _record_upload(self, worker_id: str, table_index: int, time_s: float) -> None:
+        self._network_partitions.record_upload(worker_id)
+        self._delivery.record_upload(worker_id, table_index, time_s)
+        self._unserved.record_output(table_index, time_s)
 
-    def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
-        bundle = report.bundle
-        self.replay.record_bundle(bundle, time_s)
-        if not self._is_audited:
-            self._held_reports[bundle.bundle_id] = (worker_id, report)
-            return
-        self._outcomes.handle_bundle(worker_id, report, time_s)
-        self._pairing.schema = self._outcomes.schema
+    def _handle_failures(self, worker_id: str, reports: list[FailedInput], time_s: float) -> None:
+        for report in reports:
+            if not report.failure.worker_id:
+                report.failure = replace(report.failure, worker_id=worker_id)
+            self._job.logs.add_failure(report.input_id, report.failure)
+        self._failures.record_failures(worker_id, reports, time_s)
 
-    def _handle_parts(self, worker_id: str, report: control.ReportParts, time_s: float) -> None:
-        if self.leases.outstanding and self._commits.is_empty:
-            self._parts.check_ownership_if_due(time_s)
-        if self._parts.handle_report(report, self.leases.outstanding):
-            self._record_upload(worker_id, time_s)
-        if self._parts.update_prefix(report.position):
-            self._failures.record_progress(report.position)
+    def _release_finished_tables(self) -> None:
+        """Need neither workers nor checks for a finished table, while the others go on."""
+        if work_mask := self.tables.work_mask:
+            for index in [i for i in self._admissions.checks if not work_mask >> i & 1]:
+                self._admissions.remove_table(index)
+            if self._needed.release_tables(work_mask):
+                self._pairing.invalidate_routes()
 
     def _retire_worker(self, worker_id: str, time_s: float) -> None:
         """Give the worker no new work. It keeps its leases."""
@@ -609,7 +622,7 @@ class Run:
         if spec and worker_id not in self._job.exclusions:
             self._hosts.expect_return(spec, time_s)
         self._membership.remove_worker(worker_id)
-        self._checks.remove_worker(worker_id)
+        self._admissions.remove_worker(worker_id)
         self._growth.scans.remove_worker(worker_id)
         self.rewrites.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
@@ -623,11 +636,13 @@ class Run:
 
     def _restart_if_unchecked(self, worker_id: str, time_s: float) -> None:
         """Let a worker join again before it learns of a share of a stage that it has never run."""
-        if self._checks.has_unchecked_share(worker_id):
-            spec = self._membership.workers[worker_id]
-            self._evict_worker(worker_id, time_s)
-            self._outbox.send_message(worker_id, control.StopRun(self.run_id))
-            self.add_worker(spec, None, time_s, has_module_archive=False)
+        if self._admissions.has_unchecked_share(worker_id):
+            self._restart_worker(self._membership.workers[worker_id], time_s)
+
+    def _restart_worker(self, spec: WorkerSpec, time_s: float) -> None:
+        self._evict_worker(spec.worker_id, time_s)
+        self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
+        self.add_worker(spec, None, time_s, has_module_archive=False)
 
     def _expects_larger_writer(self, memory_bytes: int) -> bool:
         write_index = len(self._spec.stages) - 1
@@ -683,31 +698,30 @@ class Run:
     def _list_awaited_stages(self) -> list[StageSpec]:
         """Return the stages that have work but no worker."""
         stages = self._membership.list_unserved_stages()
-        if self._has_inputs_to_run:
+        if self._has_inputs_to_run and not self._watch.is_idle:
             return stages
         return [stage for stage in stages if stage.kind == "write" and self.rewrites.pending_count]
 
     def _find_job_fault(self, time_s: float) -> str | None:
-        if fault := self.replay.fault or self._checks.fault or self._growth.scans.fault:
+        if fault := self.tables.find_replay_fault() or self._growth.scans.fault:
             return fault
         has_work = self._has_inputs_to_run or self.rewrites.pending_count
         if has_work and (message := self._find_unserved_stage(time_s)):
             return message
-        if self.leases.is_complete:
-            return self._error_guard.find_violation(is_complete=self._is_audited)
-        # Held bundles are successes that the error rate does not include yet.
-        if self._held_reports:
-            return None
-        return self._failures.find_stage_fault(time_s) or self._error_guard.find_violation(
-            is_complete=False
-        )
+        if not self.leases.is_complete:
+            # Held bundles are successes that the error rate does not include yet.
+            if any(table.held_reports for table in self.tables):
+                return None
+            if message := self._failures.find_stage_fault(
+                time_s, has_timeout=not self._watch.is_enabled
+            ):
+                return message
+        return self.tables.find_error_violation()
 
     def _find_unserved_stage(self, time_s: float) -> str | None:
-        if time_s >= self._recovery_end_s and (
-            message := self._unserved.find_excluded_stage(self._list_awaited_stages(), time_s)
-        ):
-            return message
-        return self._unserved.find_missing_stage(time_s)
+        if time_s < self._recovery_end_s:
+            return None
+        return self._unserved.find_excluded_stage(self._list_awaited_stages(), time_s)
 
     def _expects_worker(self, stage: StageSpec, time_s: float) -> bool:
         budget = self._hosts.get_expected_budget(self._spec.stages.index(stage), time_s)

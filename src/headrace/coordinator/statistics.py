@@ -1,17 +1,18 @@
 """Turns heartbeats and commits into rates, stage shares and the bottleneck sentence."""
 
-import operator
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from headrace.coordinator.advice import GainTotals, add_gains, describe_bottleneck
+from headrace.coordinator.silence import StageSilence
 from headrace.protocol.messages.control import Heartbeat
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from headrace.protocol.messages.status import StageStatus
+from headrace.protocol.stage_tree import StageTree
 
 # A sample visits every worker, so a large cluster takes fewer of them.
 MIN_SAMPLE_INTERVAL_S = 0.5
@@ -21,10 +22,8 @@ SHARE_WINDOW_S = 5.0
 RATE_WINDOW_S = 120.0
 # For this long after a restart, commits include the work that was finished during the outage.
 BACKLOG_COMMIT_S = 30.0
-# A job waits if no call of a stage has returned for this long, and for this many mean calls.
-UNRESPONSIVE_S = 10.0
-_UNRESPONSIVE_CALL_COUNT = 10
-_MIN_HUNG_STEP_S = 2.0
+# A longer delay of a sample is a pause of the coordinator, which counts in no silence.
+_MAX_SAMPLE_DELAY_S = 2.5
 
 
 @dataclass(slots=True)
@@ -44,43 +43,63 @@ class RunStatistics:
     def __init__(self, stages: list[StageSpec], job_start_s: float, run_start_s: float) -> None:
         self.heartbeats: dict[str, Heartbeat] = {}
         self._stages = stages
-        self._departed: dict[str, list[StageCounters]] = {}
+        self.silences = {stage.name: StageSilence() for stage in stages}
+        # By worker: the `counters_id` and the counters of its last heartbeat.
+        self._departed: dict[str, tuple[int, list[StageCounters]]] = {}
         self._departed_totals = [StageCounters() for _ in stages]
         reports = [StageReport(StageCounters()) for _ in stages]
         self._first_sample = _Sample(job_start_s, 0, reports, {})
         self._backlog_end_s = run_start_s + (BACKLOG_COMMIT_S if run_start_s > job_start_s else 0)
         self._samples = deque([self._first_sample])
 
+    @property
+    def _sample_interval_s(self) -> float:
+        return max(MIN_SAMPLE_INTERVAL_S, SAMPLE_INTERVAL_PER_WORKER_S * len(self.heartbeats))
+
     def record_heartbeat(self, spec: WorkerSpec, heartbeat: Heartbeat) -> None:
         if len(heartbeat.stages) != len(self._stages):
             return
-        if counters := self._departed.pop(spec.worker_id, None):
-            self._departed_totals = list(map(_subtract_counters, self._departed_totals, counters))
+        previous = self.heartbeats.get(spec.worker_id)
+        if previous and previous.counters_id != heartbeat.counters_id:
+            self.remove_worker(spec.worker_id)
+        counters_id, counters = self._departed.pop(spec.worker_id, (None, []))
+        if counters_id == heartbeat.counters_id:  # The heartbeat includes them.
+            pairs = zip(self._departed_totals, counters, strict=True)
+            self._departed_totals = [total - item for total, item in pairs]
         self.heartbeats[spec.worker_id] = heartbeat
 
     def remove_worker(self, worker_id: str) -> None:
         """Keep the worker's counters in the totals, but not its executors and queues."""
         if heartbeat := self.heartbeats.pop(worker_id, None):
-            counters = self._departed[worker_id] = [report.counters for report in heartbeat.stages]
+            counters = [report.counters for report in heartbeat.stages]
+            self._departed[worker_id] = heartbeat.counters_id, counters
             pairs = zip(self._departed_totals, counters, strict=True)
-            self._departed_totals = [_sum_counters(pair) for pair in pairs]
+            self._departed_totals = [total + item for total, item in pairs]
 
     def is_sample_due(self, time_s: float) -> bool:
-        interval_s = max(MIN_SAMPLE_INTERVAL_S, SAMPLE_INTERVAL_PER_WORKER_S * len(self.heartbeats))
-        return time_s >= self._samples[-1].time_s + interval_s
+        return time_s >= self._samples[-1].time_s + self._sample_interval_s
 
     def take_sample(self, time_s: float, outcome_count: int) -> list[StageReport]:
         """Record and return each stage's totals over all workers."""
         totals = []
         for index, departed in enumerate(self._departed_totals):
             reports = [heartbeat.stages[index] for heartbeat in self.heartbeats.values()]
+            counters = _sum_counters([departed, *(report.counters for report in reports)])
+            # A sum of floats in another order can be lower, which Prometheus takes for a reset.
+            previous = self._samples[-1].stages[index].counters
             totals.append(
                 StageReport(
-                    _sum_counters([departed, *(report.counters for report in reports)]),
+                    StageCounters(*map(max, astuple(counters), astuple(previous))),
                     executor_count=sum(report.executor_count for report in reports),
                     queued_bytes=sum(report.queued_bytes for report in reports),
+                    calling_count=sum(report.calling_count for report in reports),
+                    computing_count=sum(report.computing_count for report in reports),
                 )
             )
+        max_elapsed_s = self._sample_interval_s + _MAX_SAMPLE_DELAY_S
+        elapsed_s = min(time_s - self._samples[-1].time_s, max_elapsed_s)
+        for stage, total in zip(self._stages, totals, strict=True):
+            self.silences[stage.name].record_sample(total, elapsed_s)
         gains = add_gains(self._samples[-1].gains, self.heartbeats.values())
         self._samples.append(_Sample(time_s, outcome_count, totals, gains))
         while self._samples[1].time_s < time_s - RATE_WINDOW_S:
@@ -99,38 +118,14 @@ class RunStatistics:
         first = self._find_window_start(is_final=False)
         return self._samples[-1].outcome_count > first.outcome_count
 
-    def find_unresponsive_stage(self) -> str | None:
-        """Return a stage without progress whose calls fail, or take much longer than before."""
-        if self._samples[-1].time_s < self._first_sample.time_s + UNRESPONSIVE_S:
-            return None
-        recent_stages = self._find_window_start(False, UNRESPONSIVE_S).stages
-        for index, spec in enumerate(self._stages):
-            total = self._samples[-1].stages[index].counters
-            window = _subtract_counters(total, recent_stages[index].counters)
-            if window.backoff_s > max(UNRESPONSIVE_S / 2, window.busy_s) and not window.output_rows:
-                return spec.name
-            if spec.kind == "write" or not total.batch_count:
-                continue
-            # The busy time of calls that hang must not count in the mean.
-            counters = (sample.stages[index].counters for sample in self._samples)
-            busy_s = next(item.busy_s for item in counters if item.batch_count == total.batch_count)
-            window_s = max(UNRESPONSIVE_S, _UNRESPONSIVE_CALL_COUNT * busy_s / total.batch_count)
-            first = self._find_window_start(False, window_s)
-            window = _subtract_counters(total, first.stages[index].counters)
-            # A step also ends if its call times out and is repeated.
-            max_step_s = _UNRESPONSIVE_CALL_COUNT * busy_s / total.batch_count
-            has_steps = window.busy_s < window.step_count * max(max_step_s, _MIN_HUNG_STEP_S)
-            # The calls of a blocking stage, which has steps, include those that have failed.
-            has_calls = has_steps if window.step_count else window.batch_count
-            has_progress = has_calls or window.output_rows
-            if window.busy_s > window_s / 2 and not has_progress:
-                return spec.name
-        return None
-
     def summarize_stages(self, *, is_final: bool) -> list[StageStatus]:
         """Return every stage's status: recently, or over the whole job if `is_final`."""
         first, last = self._find_window_start(is_final), self._samples[-1]
-        return list(map(_summarize_stage, self._stages, first.stages, last.stages))
+        statuses = [
+            replace(status, silent_s=0.0 if is_final else self.silences[status.name].reported_s)
+            for status in map(_summarize_stage, self._stages, first.stages, last.stages)
+        ]
+        return _add_branches(StageTree(self._stages), statuses)
 
     def describe_bottleneck(self, *, is_final: bool) -> str:
         first, last = self._find_window_start(is_final), self._samples[-1]
@@ -140,14 +135,14 @@ class RunStatistics:
         gains = {key: total - first.gains.get(key, 0.0) for key, total in last.gains.items()}
         return describe_bottleneck(self._stages, self.summarize_stages(is_final=is_final), gains)
 
-    def _find_window_start(self, is_final: bool, window_s: float = SHARE_WINDOW_S) -> _Sample:
-        start_s = self._samples[-1].time_s - window_s
+    def _find_window_start(self, is_final: bool) -> _Sample:
+        start_s = self._samples[-1].time_s - SHARE_WINDOW_S
         samples = () if is_final else reversed(self._samples)
         return next((item for item in samples if item.time_s <= start_s), self._first_sample)
 
 
 def _summarize_stage(spec: StageSpec, first: StageReport, last: StageReport) -> StageStatus:
-    total, window = last.counters, _subtract_counters(last.counters, first.counters)
+    total, window = last.counters, last.counters - first.counters
 
     def compute_share(duration_s: float) -> float:
         return min(max(_divide(duration_s, window.executor_s), 0.0), 1.0)
@@ -168,12 +163,20 @@ def _summarize_stage(spec: StageSpec, first: StageReport, last: StageReport) -> 
     )
 
 
+def _add_branches(tree: StageTree, statuses: list[StageStatus]) -> list[StageStatus]:
+    for index in range(tree.write_index if tree.table_count > 1 else 0):
+        forks = [i for i in tree.get_ancestors(index) if len(tree.get_edges(i)) > 1]
+        statuses[index] = replace(
+            statuses[index],
+            fork_count=len(forks),
+            starts_branch=tree.get_parent(index) in forks,
+            table_indexes=tuple(i for i, leaf in enumerate(tree.leaf_indexes) if leaf == index),
+        )
+    return statuses
+
+
 def _sum_counters(counters: Iterable[StageCounters]) -> StageCounters:
     return StageCounters(*map(sum, zip(*map(astuple, counters), strict=True)))
-
-
-def _subtract_counters(left: StageCounters, right: StageCounters) -> StageCounters:
-    return StageCounters(*map(operator.sub, astuple(left), astuple(right)))
 
 
 def _divide(numerator: float, denominator: float) -> float:

@@ -16,7 +16,7 @@ from headrace.coordinator.scheduling.allocation import WorkerOffer
 from headrace.coordinator.scheduling.electorate import OutsideVoters
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages import control
-from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.messages.job import StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.messages.status import WorkerLifecycle, WorkerStatus
 from headrace.protocol.release import get_release
 
@@ -111,6 +111,23 @@ class WorkerRegistry:
         self._reconnection_deadline_s = -math.inf
         # How many new workers have connected meanwhile. A restarted worker has a new id.
         self._replacement_count = 0
+        # Set by `drain_workers`. No worker gets a job afterwards.
+        self._is_terminating = False
+
+    @property
+    def has_other_release(self) -> bool:
+        """Whether a worker waits for a coordinator of another release."""
+        return any(worker.spec.release != self._release for worker in self.workers.values())
+
+    @property
+    def is_draining(self) -> bool:
+        return self._is_terminating and any(worker.is_moving for worker in self.workers.values())
+
+    def drain_workers(self) -> None:
+        """Let all workers commit the inputs that they can finish, and then wait without a job."""
+        self._is_terminating = True
+        for worker in self.workers.values():
+            self._start_move(worker)
 
     def register_worker(
         self, connection_id: int, registration: control.Register, time_s: float
@@ -180,16 +197,16 @@ class WorkerRegistry:
             worker.is_draining = True
         run.handle_message(worker.spec, message, time_s)
 
+    def handle_survey_report(self, worker: Worker, report: control.ReportSurvey) -> None:
+        for open_job in self._open_jobs.values():
+            if open_job.run and open_job.run.run_id == report.run_id:
+                open_job.run.agreement.handle_survey_report(worker.spec.worker_id, report)
+
     def assign_worker(self, worker: Worker, open_job: OpenJob, time_s: float) -> None:
         """Have an available worker serve `open_job`. One that serves another job drains first."""
-        if worker.open_job is open_job or worker.is_moving:
+        if worker.open_job is open_job or self._is_terminating or self._start_move(worker):
             return
         if (current := worker.open_job) and current.run:
-            if worker.spec.worker_id not in current.job.exclusions:
-                worker.is_moving = True
-                leave = control.LeaveRun(current.run.run_id, MOVE_GRACE_S)
-                self._outbox.send_message(worker.spec.worker_id, leave)
-                return
             self._detach_worker(worker, "excluded", time_s, is_silent=False)
         elif current:
             del current.workers[worker.spec.worker_id]  # `StartRun` replaces the provisional run.
@@ -272,7 +289,7 @@ class WorkerRegistry:
 
     def count_outside_voters(self, job_id: str, stage: StageSpec, time_s: float) -> OutsideVoters:
         """A worker that has yet to reconnect counts for any `stage`, since its spec is unknown."""
-        open_job, unassigned_count, busy_count = self._open_jobs[job_id], 0, 0
+        open_job, unassigned_count, busy_ids = self._open_jobs[job_id], 0, []
         if time_s < self._reconnection_deadline_s:
             unassigned_count = max(len(self._absent_ids) - self._replacement_count, 0)
         for worker in self.workers.values():
@@ -285,12 +302,21 @@ class WorkerRegistry:
             if worker.is_moving or not (worker.open_job or worker.deferred_registration):
                 unassigned_count += 1
             else:
-                busy_count += 1
-        return OutsideVoters(unassigned_count, busy_count)
+                busy_ids.append(worker.spec.worker_id)
+        return OutsideVoters(unassigned_count, busy_ids)
 
     def is_excluded(self, worker_id: str) -> bool:
         """Return whether any open job has excluded the worker."""
         return any(worker_id in item.job.exclusions for item in self._open_jobs.values())
+
+    def _start_move(self, worker: Worker) -> bool:
+        """Have a worker that has a run drain it. Return whether it will register again."""
+        worker_id, open_job = worker.spec.worker_id, worker.open_job
+        has_run = open_job and worker_id not in open_job.job.exclusions
+        if has_run and worker.run and not worker.is_moving:
+            worker.is_moving = True
+            self._outbox.send_message(worker_id, control.LeaveRun(worker.run.run_id, MOVE_GRACE_S))
+        return worker.is_moving
 
     def _record_departure(self, spec: WorkerSpec, time_s: float) -> None:
         self._departures.append((spec, time_s))
@@ -326,8 +352,16 @@ class WorkerRegistry:
             return
         job_id, spec = open_job.job.job_id, open_job.job.spec
         assert spec is not None
+        tables = [TableTarget(table.uri) for table in spec.tables]
         provisional_run = control.StartRun(
-            job_id, spec.stages, spec.module_archive, spec.table_uri, 0, None, 0.0, job_id
+            job_id,
+            spec.stages,
+            spec.module_archive,
+            tables,
+            0.0,
+            job_id,
+            table_mask=0,
+            requirements=spec.requirements,
         )
         self._outbox.send_message(worker.spec.worker_id, provisional_run)
 
@@ -343,11 +377,11 @@ class WorkerRegistry:
         assert open_job.run is not None
         worker.last_message_s = time_s
         open_job.add_worker(worker)
+        open_job.observer.record_arrival(worker.spec.worker_id, time_s, has_run=bool(registration))
         if worker.spec.worker_id not in open_job.job.exclusions:
             open_job.job.history.add_worker(worker.spec)
             if worker.fault:
                 open_job.run.refuse_worker(worker.spec, worker.fault, time_s)
-        open_job.observer.record_arrival(worker.spec.worker_id, time_s)
         open_job.run.add_worker(worker.spec, registration, time_s, has_module_archive=has_code)
         messages, worker.deferred_messages = worker.deferred_messages, []
         for message in messages:
@@ -360,7 +394,9 @@ class WorkerRegistry:
             return
         if open_job.run:
             state = "excluded" if worker.spec.worker_id in open_job.job.exclusions else state
-            open_job.observer.record_departure(worker.spec.worker_id, state, worker.leased_count)
+            open_job.observer.record_departure(
+                worker.spec.worker_id, state, worker.leased_count, time_s
+            )
             open_job.run.remove_worker(worker.spec.worker_id, time_s, is_silent=is_silent)
         del open_job.workers[worker.spec.worker_id]
         worker.open_job = None

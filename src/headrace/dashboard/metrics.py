@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from operator import attrgetter
 from typing import get_args
 
+from msgspec.structs import replace
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
@@ -14,6 +15,7 @@ from headrace.protocol.messages.status import (
     EventKind,
     JobState,
     JobStatus,
+    TableStatus,
 )
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -29,12 +31,13 @@ _JOB_METRICS = [
     ("waiting", "is_waiting", "1 while the job waits for a service, a store or a worker."),
     ("workers", "worker_count", "Workers that serve the job."),
     ("peak_memory_ratio", "peak_memory_share", "The highest ratio of memory to budget."),
-    ("remaining_inputs", "remaining_count", "Inputs without an outcome."),
+    ("remaining_inputs", "remaining_count", "Inputs that an unfinished job has yet to process."),
     ("unscanned_shards", "unscanned_count", "Shards whose inputs are not all known yet."),
     ("rows_total", "row_count", "Committed output rows."),
     ("elapsed_seconds", "elapsed_s", "Running time."),
     ("eta_seconds", "eta_s", "Estimated time until the job ends."),
 ]
+_TABLE_METRICS = [item for item in _JOB_METRICS if item[1] in TableStatus.__struct_fields__]
 _STAGE_METRICS = [
     ("executors", "executor_count", "Running executors."),
     ("queued_bytes", "queued_bytes", "Bytes that wait for the stage."),
@@ -67,7 +70,7 @@ class _StatusCollector:
     status: ClusterStatus
 
     def collect(self) -> Iterator[Metric]:
-        workers, jobs = self.status.workers, self.status.jobs
+        workers, jobs = self.status.workers, list(map(_clear_backlog, self.status.jobs))
         fault_count = sum(worker.fault is not None for worker in workers)
         is_active = not self.status.is_standby
         yield GaugeMetricFamily("headrace_coordinator_active", "0 for a standby.", is_active)
@@ -77,7 +80,14 @@ class _StatusCollector:
         for state in get_args(JobState):
             states.add_metric([state], sum(job.state == state for job in jobs))
         yield states
+        desired = GaugeMetricFamily(
+            "headrace_desired_workers", "Workers that the jobs can use.", labels=["resource"]
+        )
+        for resource, count in self.status.desired_workers.items():
+            desired.add_metric([resource], count)
+        yield desired
         job_rows = [([job.job_id], job) for job in jobs]
+        table_rows = [([job.job_id, uri], t) for job in jobs for uri, t in job.tables.items()]
         stage_rows = [([job.job_id, stage.name], stage) for job in jobs for stage in job.stages]
         circuit_rows = [
             ([job.job_id, circuit.stage], circuit) for job in jobs for circuit in job.open_circuits
@@ -85,9 +95,20 @@ class _StatusCollector:
         worker_rows = [([worker.spec.worker_id], worker) for worker in workers]
         yield from _build_families("job", _JOB_METRICS, ["job_id"], job_rows)
         yield from _build_event_families(jobs)
+        yield from _build_families("table", _TABLE_METRICS, ["job_id", "table"], table_rows)
         yield from _build_families("stage", _STAGE_METRICS, ["job_id", "stage"], stage_rows)
         yield from _build_families("stage", _CIRCUIT_METRICS, ["job_id", "stage"], circuit_rows)
         yield from _build_families("worker", _WORKER_METRICS, ["worker_id"], worker_rows)
+
+
+def _clear_backlog(job: JobStatus) -> JobStatus:
+    """The status of an ended job shows where it has stopped, but no worker will do the rest."""
+    if not job.has_ended:
+        return job
+    stages = [replace(stage, executor_count=0, queued_bytes=0) for stage in job.stages]
+    tables = {uri: replace(table, remaining_count=0) for uri, table in job.table_statuses.items()}
+    job = replace(job, remaining_count=0, unscanned_count=0, worker_count=0, eta_s=None)
+    return replace(job, stages=stages, table_statuses=tables)
 
 
 def _build_event_families(jobs: list[JobStatus]) -> Iterator[Metric]:

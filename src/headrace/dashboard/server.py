@@ -138,6 +138,9 @@ class _RequestHandler(BaseHTTPRequestHandler):
         if asset := _ASSETS.get(path):
             content_type = _CONTENT_TYPES[asset.name.rpartition(".")[2]]
             self._send_response(HTTPStatus.OK, asset.read_bytes(), f"{content_type}; charset=utf-8")
+        elif path == "/healthz":
+            self.server.source.get_history("")  # It returns once the event loop has run.
+            self._send_response(HTTPStatus.OK, b"ok\n")
         elif path not in _DOCUMENT_PATHS:
             self._send_response(HTTPStatus.NOT_FOUND, b"not found\n")
         elif not self._is_authorized():
@@ -153,12 +156,12 @@ class _RequestHandler(BaseHTTPRequestHandler):
                 self._send_response(HTTPStatus.BAD_GATEWAY, str(error).encode(errors="replace"))
                 return
             if document is None:
-                self._send_response(HTTPStatus.NOT_FOUND, b"unknown job\n")
+                self._send_response(HTTPStatus.NOT_FOUND, b"unknown job or table\n")
             else:
                 self._send_response(HTTPStatus.OK, document, "application/json")
 
     def _encode_document(self, path: str, parameters: dict[str, str]) -> bytes | None:
-        """Return the JSON at `path`, or None if the parameter "job" names no job."""
+        """Return the JSON at `path`, or None if "job" or the index "table" is unknown."""
         source, job_id = self.server.source, parameters.get("job", "")
         if path == "/api/history":
             history = source.get_history(job_id)
@@ -172,9 +175,12 @@ class _RequestHandler(BaseHTTPRequestHandler):
             return msgspec.json.encode(msgspec.structs.asdict(status) | memory)
         if (job := next((job for job in status.jobs if job.job_id == job_id), None)) is None:
             return None
+        uris = {str(index): uri for index, uri in enumerate(job.tables)}
+        if (table_uri := uris.get(parameters.get("table", "0"))) is None:
+            return None
         count = parameters.get("examples", "")[:9]
         search, example_count = parameters.get("search", ""), int(count) if count.isdecimal() else 1
-        return self.server.errors.encode_groups(job, search, example_count)
+        return self.server.errors.encode_groups(table_uri, search, example_count)
 
     def log_message(self, format: str, *args: Any) -> None:
         """Requests are not logged."""

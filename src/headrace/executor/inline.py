@@ -8,8 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from queue import SimpleQueue
 
+from msgspec.structs import replace
+
 from headrace.batch.columns import Row, iterate_rows, validate_batch_output
 from headrace.executor.instances import StageInstance, construct_instance
+from headrace.executor.process.child_processes import share_stages
 from headrace.executor.runners.async_runner import iterate_output
 from headrace.executor.runners.buffers import BufferPool
 from headrace.executor.runners.stacking import prepare_chunks, stack_chunks
@@ -24,7 +27,10 @@ class InlineRunner(contextlib.ExitStack):
 
     def __init__(self, stages: list[StageSpec]) -> None:
         super().__init__()
-        self._transforms = [self._build_transform(s) for s in stages if s.kind != "write"]
+        with contextlib.ExitStack() as sharing:  # A constructor may raise.
+            sharing.enter_context(share_stages(stages))
+            self._transforms = [self._build_transform(s) for s in stages if s.kind != "write"]
+            self.push(sharing.pop_all())
 
     def iterate_rows(self, record: InputRecord) -> Rows:
         """Yield the rows that would be written for `record`, computing each on demand."""
@@ -35,6 +41,8 @@ class InlineRunner(contextlib.ExitStack):
         return rows
 
     def _build_transform(self, stage: StageSpec) -> Callable[[Rows], Rows]:
+        if stage.opens_files:
+            stage = replace(stage, kind="map")
         if stage.kind == "fetch":
             return _fetch_objects
         if stage.kind == "map_batches":

@@ -6,6 +6,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from types import FunctionType, MethodType
 from typing import TYPE_CHECKING, Any
 
 from headrace.batch.columns import Columns, Row, iterate_rows
@@ -16,6 +17,7 @@ from headrace.executor.instances import StageInstance, construct_instance
 from headrace.executor.runners.groups import GroupIterator
 from headrace.executor.state_checks.isolation import isolate_row
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.profile import STAGE_FRAME_PREFIX
 from headrace.protocol.status_cell import BACKOFF
 
 if TYPE_CHECKING:
@@ -42,6 +44,7 @@ class StageChain:
             returns True, it has taken care of the row.
         record_array: Called with the size in bytes of each array that passes between stages.
         instances: Those of `stages`, if the caller has constructed them.
+        record_return: Called with a stage's index as soon as a call has returned or yielded.
     """
 
     def __init__(
@@ -52,7 +55,9 @@ class StageChain:
         divert_row: Callable[[int, Row], bool] = lambda *_: False,
         record_array: Callable[[int], None] = lambda _: None,
         instances: Sequence[StageInstance] = (),
+        record_return: Callable[[int], None] = lambda _: None,
     ) -> None:
+        self._record_return = record_return
         self._divert_row = divert_row
         self._stages = stages
         self._report_step = begin_step
@@ -70,7 +75,7 @@ class StageChain:
         runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
         # By stage: the generator function that turns its rows into its output.
         self.runners: list[Callable[[Rows], Rows]] = [
-            functools.partial(self._run_grouped if stage.is_grouped else runners[stage.kind], index)
+            _label_runner(self._run_grouped if stage.is_grouped else runners[stage.kind], index)
             for index, stage in enumerate(stages)
         ]
 
@@ -131,6 +136,7 @@ class StageChain:
             self._begin_step(index)
             held = [validate_row(function(row), stage)]
             del row
+            self._record_return(index)
             yield held.pop()
             self._record_success(index)
 
@@ -144,6 +150,7 @@ class StageChain:
                 isinstance(decision, Mapping) or inspect.isawaitable(decision)
             ):
                 raise _build_type_error(stage, "returned", decision, "a bool")
+            self._record_return(index)
             if decision:
                 yield held.pop()
             held.clear()
@@ -163,9 +170,11 @@ class StageChain:
                 del output_row
                 if record_yield_count:
                     record_yield_count(yield_count := yield_count + 1)
+                self._record_return(index)
                 yield held.pop()
                 self._begin_step(index)
             del output_rows
+            self._record_return(index)
             self._record_success(index)
 
     def _run_grouped(self, index: int, rows: Rows) -> Rows:
@@ -184,6 +193,7 @@ class StageChain:
                 with group.lock:
                     if group.errors:
                         break
+                    self._record_return(index)
                     yield held.pop()
                     self._begin_step(index)
         except BaseException:
@@ -194,9 +204,18 @@ class StageChain:
                 group.is_closed = True
         if group.errors:
             raise group.errors.pop()
+        self._record_return(index)
         # Earlier stages run to the end, and may fail, as they do if they are not fused.
         deque(rows, maxlen=0)
         self._record_success(index)
+
+
+def _label_runner(method: Callable[[int, Rows], Rows], index: int) -> Callable[[Rows], Rows]:
+    """Return a copy of `method` for one stage, whose frame tells a profile which one is running."""
+    assert isinstance(method, MethodType)
+    name = f"{STAGE_FRAME_PREFIX}{index}"
+    code = method.__func__.__code__.replace(co_name=name, co_qualname=name)
+    return functools.partial(FunctionType(code, globals()), method.__self__, index)
 
 
 def convert_tensors(row: Row) -> Row:

@@ -4,14 +4,15 @@ Each copy leaves a receipt in the target. So an export continues the work of one
 and shares the work with one that runs at the same time.
 """
 
-import os
+import math
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from headrace.client.machine import LOCAL_MEMORY_SHARE, compute_memory_budget, detect_cpu_count
 from headrace.errors import TableError
 from headrace.export.formats import load_format
 from headrace.export.records import (
@@ -34,40 +35,94 @@ from headrace.worker.runtime.scratch import create_scratch_directory
 
 if TYPE_CHECKING:
     from headrace.client.client import Client
+    from headrace.protocol.messages.status import JobStatus
 
 _MAX_THREAD_COUNT = 32
+# Decoding is about half of a conversion, so more threads for one file would wait for its writer.
+_MAX_DECODER_COUNT = 3
 # The time limit of a stage's call, here the copy of one file of any size.
 _COPY_TIMEOUT_S = 6 * 3600.0
+
+
+class SupersededError(TableError):
+    """Another export has created the record of this task's generation."""
+
+    def __init__(self, task: CopyTask) -> None:
+        super().__init__(f"another export has committed generation {task.generation}")
+
+
+class MemoryBudget:
+    """Admits copies while their sum fits, and a larger one alone."""
+
+    def __init__(self, limit_bytes: float = math.inf) -> None:
+        self.limit_bytes = limit_bytes
+        self._used_bytes = 0
+        self._condition = threading.Condition()
+
+    @contextmanager
+    def reserve_bytes(self, size_bytes: int) -> Iterator[None]:
+        with self._condition:
+            while self._used_bytes and self._used_bytes + size_bytes > self.limit_bytes:
+                self._condition.wait()
+            self._used_bytes += size_bytes
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._used_bytes -= size_bytes
+                self._condition.notify_all()
 
 
 class FileCopier:
     """Executes `task` for one file at a time. It is thread-safe."""
 
     def __init__(
-        self, task: CopyTask, stop: threading.Event | None = None, timeout_s: float | None = None
+        self,
+        task: CopyTask,
+        stop: threading.Event | None = None,
+        timeout_s: float | None = None,
+        *,
+        budget: MemoryBudget | None = None,
+        decoder_count: int = 1,
     ) -> None:
         self._task = task
+        self._budget = budget or MemoryBudget()
+        self._decoder_count = decoder_count
         self._table = TableStore(task.table_uri, stop=stop, timeout_s=timeout_s)
         self._target = TableStore(task.target_uri, stop=stop, timeout_s=timeout_s)
         self._format = load_format(task.format)(self._target)
         self._timeout_s = timeout_s
 
     def copy_file(self, source_path: str) -> Receipt:
-        """Return the receipt for `source_path`, after copying the file if there was none."""
+        """Return the receipt for `source_path`, after copying the file if there was none.
+
+        Raises:
+            SupersededError: The target keeps no copy, which might have the rows of a deleted input.
+        """
         receipt_path = self._task.build_receipt_path(source_path)
         with suppress(ObjectNotFoundError):
             return read_receipt(self._target, receipt_path)
+        _check_generation(self._target, self._task)
         # A local target stages its own files. A later export deletes an abandoned directory.
         is_remote = is_object_store(self._target.uri)
         with (
             create_scratch_directory(None) if is_remote else nullcontext(Path()) as directory,
             open_file(self._table, source_path) as file,
         ):
-            source = SourceFile(source_path, file, self._task)
+            source = SourceFile(source_path, file, self._task, self._decoder_count)
+            if source.estimate_memory() > self._budget.limit_bytes:
+                source.decoder_count = 1
             try:
-                copy = self._write_copy(source, directory)
+                with self._budget.reserve_bytes(source.estimate_memory()):
+                    copy = self._write_copy(source, directory)
             except VectorLengthError:
                 copy = None
+        try:
+            # Whoever publishes the record then lists this copy, which has no receipt yet.
+            _check_generation(self._target, self._task)
+        except SupersededError:
+            self._target.delete([self._format.build_path(copy.name)] if copy else [])
+            raise
         receipt = Receipt(copy, source.vector_lengths)
         self._target.put_if_absent(receipt_path, encode_object(receipt))
         return receipt
@@ -91,6 +146,11 @@ class FileCopier:
         return FileCopy(name, size_bytes, source.row_count)
 
 
+def _check_generation(target: TableStore, task: CopyTask) -> None:
+    if (find_last_generation(target) or 0) >= task.generation:
+        raise SupersededError(task)
+
+
 def read_receipt(target: TableStore, path: str) -> Receipt:
     return decode_object(target.read(path), Receipt, f"{target.display_uri}/{path}")
 
@@ -98,9 +158,16 @@ def read_receipt(target: TableStore, path: str) -> Receipt:
 def copy_in_threads(task: CopyTask, paths: list[str], on_count: Callable[[int], None]) -> None:
     """Copy the files at `paths`, or stop early once one does not fit the schema."""
     stop = threading.Event()
-    copier = FileCopier(task, stop, COMMAND_TIMEOUT_S)
+    cpu_count = detect_cpu_count()
+    copier = FileCopier(
+        task,
+        stop,
+        COMMAND_TIMEOUT_S,
+        budget=MemoryBudget(compute_memory_budget(LOCAL_MEMORY_SHARE)),
+        decoder_count=max(1, min(cpu_count // len(paths) - 1, _MAX_DECODER_COUNT)),
+    )
     # A thread waits for a sync or a transfer during about half of its time.
-    thread_count = min(2 * len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)
+    thread_count = min(2 * cpu_count, _MAX_THREAD_COUNT)
     pool = ThreadPoolExecutor(thread_count)
     try:
         futures = [pool.submit(copier.copy_file, path) for path in paths]
@@ -126,9 +193,15 @@ def copy_on_cluster(
     stage = build_stage("filter", _CopyStage(task), options, default_name="export")
     inputs = from_items([{"path": path} for path in paths], id_column="path")
     job = client.submit(inputs._add_stage(stage).write_delta(job_uri, max_error_rate=0))
+    target = TableStore(task.target_uri, timeout_s=COMMAND_TIMEOUT_S)
+
+    def follow_status(status: "JobStatus") -> None:
+        _check_generation(target, task)  # The other export also deletes this job's table.
+        on_count(status.committed_count)
+
     try:
-        status = job.wait(on_status=lambda status: on_count(status.committed_count))
-    except KeyboardInterrupt:
+        status = job.wait(on_status=follow_status)
+    except (KeyboardInterrupt, SupersededError):
         job.cancel()
         raise
     # A worker with an older copy of the target has passed its own check.
@@ -155,5 +228,6 @@ class _CopyStage:
     def __call__(self, row: dict[str, Any]) -> bool:
         if find_last_generation(TableStore(self.task.target_uri)) is None:
             raise StoreAccessError(_describe_unshared_target(self.task))
-        FileCopier(self.task).copy_file(row["path"])
+        with suppress(SupersededError):  # Its client may have been killed long ago.
+            FileCopier(self.task).copy_file(row["path"])
         return False

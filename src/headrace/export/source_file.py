@@ -2,8 +2,9 @@
 
 import os
 import shutil
+from collections import deque
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,6 +13,9 @@ from headrace.export.page_checksums import check_page_checksums
 from headrace.export.records import CopyTask, ExportSchema
 from headrace.export.vectors import fix_lengths, list_vector_columns, measure_lengths, merge_lengths
 from headrace.table.reading import data_files
+
+# The page, its decoded values, their conversion and the writer's buffers exist at once.
+_COPIES_PER_ROW_GROUP = 5
 
 
 class VectorLengthError(Exception):
@@ -26,10 +30,14 @@ class SourceFile:
     """An open data file.
 
     Attributes:
+        decoder_count: The threads that decode the row groups of a local file, each a whole one.
         vector_lengths: The lengths of the lists that `iterate_rows` has read so far.
     """
 
-    def __init__(self, path: str, file: data_files.DataFileReader, task: CopyTask) -> None:
+    def __init__(
+        self, path: str, file: data_files.DataFileReader, task: CopyTask, decoder_count: int = 1
+    ) -> None:
+        self.decoder_count = decoder_count
         self.schema = build_arrow_schema(task.schema)
         self.row_count: int = file.metadata.num_rows
         self.vector_lengths: dict[str, int] = {}
@@ -38,6 +46,12 @@ class SourceFile:
         self._is_target_local = task.target_uri.startswith("/")
         self._file = file
         self._export_schema = task.schema
+
+    def estimate_memory(self) -> int:
+        """Return about the most bytes that a conversion holds at once."""
+        groups = map(self._file.metadata.row_group, range(self._file.num_row_groups))
+        group_bytes = max([data_files.BATCH_BYTES, *map(data_files.estimate_decoded_bytes, groups)])
+        return int(_COPIES_PER_ROW_GROUP * group_bytes * self.decoder_count)
 
     def omit_missing_columns(self) -> None:
         """Remove the columns from `schema` that the file does not store."""
@@ -87,8 +101,25 @@ class SourceFile:
     def _iterate_batches(self) -> Iterator[pa.RecordBatch]:
         if not self.is_local:
             yield from data_files.iterate_rows(self._file)
-            return
+        elif self.decoder_count == 1:
+            yield from self._iterate_local_batches()
+        else:
+            with ThreadPoolExecutor(self.decoder_count) as pool:
+                futures = deque[Future[list[pa.RecordBatch]]]()
+                for index in range(self._file.num_row_groups):
+                    futures.append(pool.submit(self._read_row_group, index))
+                    if len(futures) > self.decoder_count:
+                        yield from futures.popleft().result()
+                while futures:
+                    yield from futures.popleft().result()
+
+    def _read_row_group(self, index: int) -> list[pa.RecordBatch]:
+        return list(self._iterate_local_batches([index]))
+
+    def _iterate_local_batches(
+        self, row_groups: list[int] | None = None
+    ) -> Iterator[pa.RecordBatch]:
         # Arrow reads its own file without the GIL, for which the threads would otherwise wait.
         with pa.OSFile(self._uri) as file:
             reader = data_files.DataFileReader(file, metadata=self._file.metadata)
-            yield from data_files.iterate_rows(reader)
+            yield from data_files.iterate_rows(reader, row_groups)

@@ -4,25 +4,39 @@ import collections
 import itertools
 import math
 import re
-from collections.abc import Iterable, Iterator
+import sys
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack
 from dataclasses import KW_ONLY, dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, BinaryIO, Literal, NamedTuple
 
 from headrace.errors import ConfigurationError, MediaError
-from headrace.media.rows import Decoder, Row, extract_file, require_library
+from headrace.media.rows import (
+    Decoder,
+    Row,
+    extract_file,
+    read_segment,
+    require_library,
+    validate_column_name,
+)
 from headrace.media.validation.damage import DamageLog
 
 if TYPE_CHECKING:
     from av import AudioFrame
 
+    from headrace.media.container.streams import OpenStream
+
 # The limits bound what the resampler allocates for the rate that a header declares.
 MIN_SAMPLE_RATE = 1_000
 MAX_SAMPLE_RATE = 768_000
 
-_MAX_GAP_S = 0.1
+# The addend keeps the rounding errors of sums from deciding about a gap of exactly 0.1 s.
+_MAX_GAP_S = 0.1 + 1e-7
 # The packets of a burst have almost equal arrival times, so they overlap until the next burst.
 _MAX_BURST_S = 10.0
 _MIN_LOOKAHEAD_S = 1.0
+# No output of the resampler depends on input that is this much later.
+_MAX_FILTER_S = 0.1
 _SAMPLE_BYTES = 4
 # FFmpeg refuses to mix other layouts, or omits some of their channels.
 _DOWNMIXED_LAYOUT = re.compile(r"mono|stereo|[12] channels|(quad|[2-7]\.[01])(\(.*\))?")
@@ -35,12 +49,20 @@ class AudioDecoder(Decoder):
     "samples" is a mono float32 array of `window_s` seconds at `sample_rate`, with full scale at 1.
     A window is shorter at the end of the file and before a gap or an overlap. A damaged file
     raises `MediaError`, unless `tolerate_damage` keeps what can be decoded and adds "is_damaged".
+
+    Attributes:
+        if_missing: "skip" gives no rows for a file without an audio stream, instead of raising.
+        start_column, end_column: The columns that bound a segment, in seconds. It has the samples
+            of the whole file with start <= time < end, and its first window starts with the first.
     """
 
     sample_rate: int = 16_000
     window_s: float = 1.0
     _: KW_ONLY
     tolerate_damage: bool = False
+    if_missing: Literal["error", "skip"] = "error"
+    start_column: str | None = None
+    end_column: str | None = None
 
     def __post_init__(self) -> None:
         require_library("av")
@@ -53,6 +75,12 @@ class AudioDecoder(Decoder):
             raise ConfigurationError(
                 f"window_s must be finite and cover at least one sample, not {self.window_s!r}"
             )
+        if self.if_missing not in ("error", "skip"):
+            raise ConfigurationError(
+                f"if_missing must be 'error' or 'skip', not {self.if_missing!r}"
+            )
+        validate_column_name("start_column", self.start_column)
+        validate_column_name("end_column", self.end_column)
         self.sample_rate = int(self.sample_rate)
 
     def __call__(self, row: Row) -> Iterator[Row]:
@@ -62,27 +90,58 @@ class AudioDecoder(Decoder):
     def _decode_windows(self, row: Row, damage: DamageLog) -> Iterator[Row]:
         import numpy as np
 
-        from headrace.media.container.packets import StreamDecoder
-        from headrace.media.container.streams import open_stream
+        from headrace.media.container.audio_runs import AudioRunDecoder
 
         file, columns = extract_file(row)
+        start_s, end_s = read_segment(row, self.start_column, self.end_column)
         window_length = round(self.window_s * self.sample_rate)
-        with open_stream(file, "audio", damage) as source:
-            timed_frames = StreamDecoder(source, damage).decode_frames()
-            labeled_frames = _label_with_section_start(timed_frames)
+        with ExitStack() as cleanup:
+            if (source := self._open_source(file, damage, cleanup)) is None:
+                return
+            timed_frames = AudioRunDecoder(source, damage).decode_frames()
+            labeled_frames = _label_with_section_start(timed_frames, end_s)
             time_s = 0.0
-            for start_s, section in itertools.groupby(labeled_frames, key=lambda pair: pair[1]):
+            for section_s, section in itertools.groupby(labeled_frames, key=lambda pair: pair[1]):
                 frames = self._resample_frames(frame for frame, _ in section)
-                for index, window in enumerate(_cut_windows(frames, window_length)):
-                    time_s = max(time_s, start_s + index * window_length / self.sample_rate)
+                start, stop = (self._count_samples(t - section_s) for t in (start_s, end_s))
+                windows = _cut_windows(_slice_samples(frames, start, stop), window_length)
+                for index, window in enumerate(windows):
+                    offset_s = (start + index * window_length) / self.sample_rate
+                    time_s = max(time_s, section_s + offset_s)
                     samples = np.frombuffer(window, np.float32)
                     yield {**columns, "samples": samples, "timestamp_s": time_s}
+
+    def _open_source(
+        self, file: BinaryIO, damage: DamageLog, cleanup: ExitStack
+    ) -> "OpenStream | None":
+        """Return the audio stream, or None for a video or an image that `if_missing` skips."""
+        from headrace.media.container.streams import open_optional_stream
+
+        try:
+            source = cleanup.enter_context(open_optional_stream(file, "audio", damage))
+        except MediaError:
+            if self.if_missing == "skip" and _is_image(file):
+                return None
+            raise
+        if source is None and self.if_missing == "error":
+            raise MediaError(
+                "the file has no audio stream. Pass if_missing='skip' to give it no rows."
+            )
+        return source
+
+    def _count_samples(self, duration_s: float) -> int:
+        """Return how many samples of a section precede the time `duration_s` after its start."""
+        # The rounding keeps the error of a product such as 0.07 * 16000 from adding a sample.
+        return math.ceil(round(min(max(0.0, duration_s * self.sample_rate), sys.maxsize), 3))
 
     def _resample_frames(self, frames: Iterable["AudioFrame"]) -> Iterator["AudioFrame"]:
         from av import AudioResampler
 
-        for (source_rate, _, layout_name), same_format_frames in itertools.groupby(
-            frames, key=lambda frame: (frame.sample_rate, frame.format.name, frame.layout.name)
+        from headrace.media.container.audio_runs import BLOCK_LENGTH, join_frames
+
+        for (source_rate, _, layout_name), blocks in itertools.groupby(
+            frames if self.tolerate_damage else join_frames(frames, BLOCK_LENGTH // 2),
+            key=lambda block: (block.sample_rate, block.format.name, block.layout.name),
         ):
             if not MIN_SAMPLE_RATE <= source_rate <= MAX_SAMPLE_RATE:
                 raise MediaError(
@@ -94,9 +153,16 @@ class AudioDecoder(Decoder):
                 "flt", "mono", self.sample_rate, options={"rematrix_maxval": "1"}, threads=1
             )
             has_downmix = _DOWNMIXED_LAYOUT.fullmatch(layout_name)
-            for frame in same_format_frames:
-                yield from resampler.resample(frame if has_downmix else _average_channels(frame))
+            for block in blocks:
+                yield from resampler.resample(block if has_downmix else _average_channels(block))
             yield from resampler.resample(None)
+
+
+def _is_image(file: BinaryIO) -> bool:
+    from headrace.media.image.pillow import read_image_header
+
+    # FFmpeg reads GIF files, so it has refused this one for damage.
+    return (header := read_image_header(file)) is not None and header[0] != "GIF"
 
 
 def _average_channels(frame: "AudioFrame") -> "AudioFrame":
@@ -113,11 +179,19 @@ def _average_channels(frame: "AudioFrame") -> "AudioFrame":
     return mono_frame
 
 
-def _cut_windows(frames: Iterable["AudioFrame"], window_length: int) -> Iterator[bytearray]:
+def _slice_samples(frames: Iterable["AudioFrame"], start: int, stop: int) -> Iterator[memoryview]:
+    """Yield the bytes of the samples from index `start` to `stop` of mono `frames`."""
+    for frame in frames:
+        view = memoryview(frame.planes[0])[: frame.samples * _SAMPLE_BYTES]
+        yield view[max(0, start) * _SAMPLE_BYTES : max(0, stop) * _SAMPLE_BYTES]
+        start, stop = start - frame.samples, stop - frame.samples
+
+
+def _cut_windows(chunks: Iterable[memoryview], window_length: int) -> Iterator[bytearray]:
     window_bytes = window_length * _SAMPLE_BYTES
     buffer = bytearray()
-    for frame in frames:
-        buffer += memoryview(frame.planes[0])[: frame.samples * _SAMPLE_BYTES]
+    for chunk in chunks:
+        buffer += chunk
         while len(buffer) >= window_bytes:
             yield buffer[:window_bytes]
             del buffer[:window_bytes]
@@ -126,33 +200,45 @@ def _cut_windows(frames: Iterable["AudioFrame"], window_length: int) -> Iterator
 
 
 def _label_with_section_start(
-    timed_frames: Iterable[tuple["AudioFrame", float]],
+    timed_frames: Iterable[tuple["AudioFrame", float]], stop_s: float
 ) -> Iterator[tuple["AudioFrame", float]]:
-    """Pair each frame with the start time of the gapless section that contains it.
+    """Pair each frame with the start time of its gapless section, as far as `stop_s` needs.
 
     Filling a gap with silence instead would let one timestamp cause unbounded output. Samples
     that overlap, as at each join of compressed audio, are kept and also start a section.
     """
     start_s = end_s = -math.inf
-    for frame, time_s, latest_s in _add_latest_times(timed_frames):
-        if time_s - end_s > _MAX_GAP_S or end_s - latest_s > _MAX_GAP_S:
+    for (frame, time_s, duration_s, preceding_s), later in _add_lookahead(timed_frames):
+        is_overlap = end_s - time_s > _MAX_GAP_S and bool(later)
+        if is_overlap:  # Unless a later timestamp, as at the end of a burst, leaves room.
+            offset_s = max(item.time_s - item.preceding_s for item in later)
+            is_overlap = end_s - (preceding_s + offset_s) > _MAX_GAP_S
+        if is_overlap or time_s - end_s > _MAX_GAP_S:
             start_s = end_s = time_s
-        end_s += frame.samples / frame.sample_rate
+        if min(time_s, end_s) > stop_s + _MAX_FILTER_S:
+            return
+        end_s += duration_s
         yield frame, start_s
 
 
-def _add_latest_times(
+class _TimedFrame(NamedTuple):
+    frame: "AudioFrame"
+    time_s: float
+    duration_s: float
+    # The duration of all earlier samples.
+    preceding_s: float
+
+
+def _add_lookahead(
     timed_frames: Iterable[tuple["AudioFrame", float]],
-) -> Iterator[tuple["AudioFrame", float, float]]:
-    """Add the latest time of each frame that the next timestamps imply, to the end of a burst."""
-    # Each frame with its time, and that time less the duration of all samples before it.
-    queue, duration_s = collections.deque[tuple["AudioFrame", float, float]](), 0.0
+) -> Iterator[tuple[_TimedFrame, Sequence[_TimedFrame]]]:
+    """Pair each frame with those that follow it to the end of a burst. The last ones get none."""
+    queue, preceding_s, previous_s = collections.deque[_TimedFrame](), 0.0, -math.inf
     for frame, time_s in timed_frames:
-        is_in_burst = bool(queue) and time_s - queue[-1][1] < frame.samples / frame.sample_rate / 2
-        lookahead_s = _MAX_BURST_S if is_in_burst else _MIN_LOOKAHEAD_S
-        queue.append((frame, time_s, time_s - duration_s))
-        while duration_s - (preceding_s := queue[0][1] - queue[0][2]) > lookahead_s:
-            latest_s = preceding_s + max(offset_s for _, _, offset_s in queue)
-            yield *queue.popleft()[:2], latest_s
-        duration_s += frame.samples / frame.sample_rate
-    yield from ((frame, time_s, math.inf) for frame, time_s, _ in queue)
+        duration_s = frame.samples / frame.sample_rate
+        lookahead_s = _MAX_BURST_S if time_s - previous_s < duration_s / 2 else _MIN_LOOKAHEAD_S
+        queue.append(_TimedFrame(frame, time_s, duration_s, preceding_s))
+        while preceding_s - queue[0].preceding_s > lookahead_s:
+            yield queue.popleft(), queue
+        preceding_s, previous_s = preceding_s + duration_s, time_s
+    yield from ((item, ()) for item in queue)

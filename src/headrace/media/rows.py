@@ -1,10 +1,11 @@
-"""What all decoders share: the "data" column, `size` and `crop`, and the optional libraries."""
+"""What all decoders share: the "data" column, `size`, `crop`, segments and optional libraries."""
 
 import importlib.util
+import math
 from numbers import Integral
 from typing import Any, BinaryIO, Literal
 
-from headrace.errors import ConfigurationError
+from headrace.errors import ConfigurationError, MediaError
 from headrace.media.container.files import open_reader
 
 Row = dict[str, Any]
@@ -24,6 +25,33 @@ def extract_file(row: Row) -> tuple[BinaryIO, Row]:
             "Add .fetch() before the decoder."
         )
     return open_reader(columns.pop("data")), columns
+
+
+def read_segment(row: Row, start_column: str | None, end_column: str | None) -> tuple[float, float]:
+    """Return the bounds in those columns, in seconds. A null or a missing option is infinite."""
+    start_s = _read_bound(row, start_column, default_s=-math.inf)
+    end_s = _read_bound(row, end_column, default_s=math.inf)
+    if end_s < start_s:
+        raise MediaError(
+            f"the segment ends before it starts: {start_column}={start_s}, {end_column}={end_s}"
+        )
+    return start_s, end_s
+
+
+def _read_bound(row: Row, column: str | None, default_s: float) -> float:
+    if column is None:
+        return default_s
+    if column not in row:
+        raise ConfigurationError(
+            f"the decoder reads a segment bound from the column {column!r}, but the row has "
+            f"only {list(row)}"
+        )
+    value = row[column]
+    try:
+        bound_s = math.nan if value is None or value == "" else float(value)
+    except (TypeError, ValueError):
+        raise MediaError(f"{column} must be a number of seconds or null, not {value!r}") from None
+    return default_s if math.isnan(bound_s) else bound_s
 
 
 class Decoder:
@@ -49,6 +77,11 @@ def validate_geometry(size: Size | None, crop: Crop | None) -> Size | None:
         case (Integral() as height, Integral() as width) if min(int(height), int(width)) > 0:
             return int(height), int(width)
     raise ConfigurationError(f"size must be two positive integers (height, width), not {size!r}")
+
+
+def validate_column_name(parameter: str, column: object) -> None:
+    if not isinstance(column, str | None):
+        raise ConfigurationError(f"{parameter} must be the name of a column, not {column!r}")
 
 
 def validate_quality(quality: object) -> None:

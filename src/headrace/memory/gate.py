@@ -29,8 +29,11 @@ class Syscall(enum.Enum):
     CLONE = (56, 220)
     CLONE3 = (435, 435)
     CONNECT = (42, 203)
+    CREAT = (85, None)
     EXECVE = (59, 221)
     FORK = (57, None)
+    LINK = (86, None)
+    LINKAT = (265, 37)
     MEMFD_CREATE = (319, 279)
     MMAP = (9, 222)
     MPROTECT = (10, 226)
@@ -106,7 +109,7 @@ def build_filter(architecture: Architecture, *, observes_files: bool = False) ->
         return [
             (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * flags_index),
             (_JUMP_IF_SET, 3, 0, CREATION_FLAGS),
-            (_JUMP_IF_SET, 3, 0, os.O_WRONLY | os.O_DIRECTORY | os.O_PATH),
+            (_JUMP_IF_SET, 3, 0, os.O_DIRECTORY | os.O_PATH),
             (_AND, 0, 0, UNOBSERVED_FLAGS),
             (_JUMP_IF_EQUAL, 1, 0, UNOBSERVED_FLAGS),
             _NOTIFY,
@@ -143,8 +146,9 @@ def build_filter(architecture: Architecture, *, observes_files: bool = False) ->
         Syscall.SIGACTION: notify_if_action_is_set,
     }
     if observes_files:
-        renames = (Syscall.RENAME, Syscall.RENAMEAT, Syscall.RENAMEAT2)
-        rules |= {syscall: [_NOTIFY] for syscall in (Syscall.CONNECT, Syscall.EXECVE, *renames)}
+        writes = [Syscall.CREAT, Syscall.LINK, Syscall.LINKAT]
+        writes += [Syscall.RENAME, Syscall.RENAMEAT, Syscall.RENAMEAT2]
+        rules |= {syscall: [_NOTIFY] for syscall in (Syscall.CONNECT, Syscall.EXECVE, *writes)}
         rules[Syscall.OPENAT2] = [_UNSUPPORTED]  # A filter cannot read its flags either.
     program = [
         (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),

@@ -86,6 +86,11 @@ class MemoryMonitor:
         status = self._statuses.get(pid) or self._statuses.get(self.fork_server_pid or 0)
         return status.file_bytes if status else 0
 
+    def get_inherited_bytes(self) -> int:
+        """Return the heap that a new executor has from the fork server, as of the last poll."""
+        status = self._statuses.get(self.fork_server_pid or 0)
+        return (status.data_bytes if status else 0) + self._initial_snapshot.protected_bytes
+
     def includes_closed_trees(self) -> bool:
         return not self._snapshots.keys() <= self.executor_pids
 

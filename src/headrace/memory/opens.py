@@ -12,7 +12,10 @@ _AT_FDCWD = -100
 _MAX_PATH_BYTES = 4096
 # The indexes of the arguments with the directory, the path and the flags.
 _ARGUMENT_INDEXES = {
+    Syscall.CREAT: (None, 0, None),
     Syscall.EXECVE: (None, 0, None),
+    Syscall.LINK: (None, 1, None),
+    Syscall.LINKAT: (2, 3, None),
     Syscall.OPEN: (None, 0, 1),
     Syscall.OPENAT: (0, 1, 2),
     Syscall.RENAME: (None, 1, None),
@@ -26,7 +29,7 @@ class OpenCall(NamedTuple):
     # Empty if `name` is absolute.
     directory: bytes
     name: bytes
-    # A rename counts as the creation of its target.
+    # A rename or link counts as the creation of its target.
     flags: int
     is_program: bool = False
 

@@ -40,6 +40,7 @@ class MemoryStatus(NamedTuple):
     shmem_bytes: int
     page_table_bytes: int
     non_data_bytes: int  # The virtual size of all mappings that are not private and writable.
+    data_bytes: int = 0  # That of all others.
 
 
 class Mapping(NamedTuple):
@@ -121,7 +122,7 @@ def read_memory_status(pid: int) -> MemoryStatus:
         sizes.get(name, 0)
         for name in (b"RssAnon", b"RssFile", b"RssShmem", b"VmPTE", b"VmSize", b"VmData", b"VmStk")
     )
-    return MemoryStatus(anonymous, file, shmem, page_tables, virtual - data - stack)
+    return MemoryStatus(anonymous, file, shmem, page_tables, virtual - data - stack, data + stack)
 
 
 def read_proportional_bytes(pid: int) -> int:

@@ -175,6 +175,18 @@ class ProcessTree:
             size_bytes = min(size_bytes, GROWTH_STEP_BYTES)
         return AllocationRequest(notification.request_id, size_bytes, kind, library_bytes)
 
+    def is_mapping_request(self, request_id: int) -> bool:
+        call = self._suspended_calls.get(request_id)
+        return call is not None and call.extent is not None
+
+    def list_reserved_requests(self) -> list[int]:
+        """Return the ids of the waiting mappings whose extent another process has reserved."""
+        return [
+            request_id
+            for request_id, call in self._suspended_calls.items()
+            if call.extent and call.extent in self._monitor.reservations
+        ]
+
     def grant_request(self, request_id: int) -> None:
         """Resume a request. From now on, `measure_heap` or a reservation includes its size."""
         if request_id == _GROWTH_REQUEST_ID:

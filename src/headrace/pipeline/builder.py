@@ -1,22 +1,22 @@
 """The immutable pipeline builder."""
 
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
-from numbers import Integral
-from typing import TYPE_CHECKING, Any, Literal, Self, Unpack, get_args
-
-from msgspec import structs
+from typing import TYPE_CHECKING, Any, Literal, Self, Unpack
 
 from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
+from headrace.media.probe import MediaProber, remove_data
+from headrace.media.rows import validate_column_name
 from headrace.media.video import VideoDecoder
-from headrace.pipeline.analysis.global_seeds import list_seeded_modules, read_torch_state
 from headrace.pipeline.checksums import ChecksumVerifier
 from headrace.pipeline.file_storer import UPLOAD_TIMEOUT_S, FileStorer
-from headrace.pipeline.functions import StageFactory, open_row_file
-from headrace.pipeline.packaging import CodePackager, record_stage_effects
+from headrace.pipeline.functions import open_row_file
+from headrace.pipeline.merging import MergedPipelines
+from headrace.pipeline.packaging import record_stage_effects
+from headrace.pipeline.runnable import RunnablePipeline
 from headrace.pipeline.stage import (
     ExecutionOptions,
     Stage,
@@ -26,27 +26,22 @@ from headrace.pipeline.stage import (
     validate_column_names,
     validate_count,
     validate_file_patterns,
+    validate_on_change,
     validate_optional_count,
     validate_variable_names,
 )
-from headrace.protocol.messages.job import JobSpec, OnChange, StageSpec
+from headrace.protocol.messages.job import OnChange
 from headrace.protocol.messages.source import FileSource, ResultSource, SourceSpec
-from headrace.protocol.messages.status import JobStatus
-from headrace.protocol.release import PYTHON_VERSION
 from headrace.sources.listing import matches_pattern
-from headrace.sources.specs import check_selected_column, pin_source, require_uri_column
-from headrace.storage.mounts import identify_root_file_system
+from headrace.sources.specs import check_selected_column, require_uri_column
 from headrace.storage.uri import is_object_store, is_within, normalize_uri, redact_text
 
 if TYPE_CHECKING:
     import pyarrow as pa
 
-_RETRIED_KINDS = ("map", "filter", "flat_map", "map_batches")
-_STREAM_DECODERS = (VideoDecoder, AudioDecoder)
-
 
 @dataclass(frozen=True, repr=False, eq=False)
-class Pipeline:
+class Pipeline(RunnablePipeline):
     """A source and a sequence of stages. Each builder method returns a new pipeline.
 
     A stage is a function, or a class that is constructed once per executor and then called. Its
@@ -68,6 +63,10 @@ class Pipeline:
 
     def __repr__(self) -> str:
         return f"Pipeline({' -> '.join([type(self.source).__name__, *self.stage_names])})"
+
+    @property
+    def pipelines(self) -> tuple["Pipeline", ...]:
+        return (self,)
 
     @property
     def stage_names(self) -> list[str]:
@@ -140,6 +139,7 @@ class Pipeline:
         size: int,
         stride: int | None = None,
         drop_remainder: bool = False,
+        by: str | None = None,
         **options: Unpack[ExecutionOptions],
     ) -> Self:
         """Stack each column but "input_id" over `size` consecutive rows of one input.
@@ -147,11 +147,13 @@ class Pipeline:
         Args:
             stride: The rows from the start of one window to that of the next. Default: `size`.
             drop_remainder: Omit the windows at the end of an input that have fewer rows.
+            by: A column. The windows start again wherever its value changes, as at a new input.
         """
         from headrace.pipeline.windows import WindowBuilder
 
         size, stride = validate_count("size", size), validate_optional_count("stride", stride)
-        builder = WindowBuilder(size, None if stride == size else stride, bool(drop_remainder))
+        validate_column_name("by", by)
+        builder = WindowBuilder(size, None if stride == size else stride, bool(drop_remainder), by)
         stage = build_stage("flat_map", builder, options, default_name="window", is_grouped=True)
         return self._add_stage(stage)
 
@@ -180,6 +182,20 @@ class Pipeline:
             "map_batches", fn, options, batch_size=batch_size, ragged_columns=ragged_columns
         )
         return self._add_stage(stage)
+
+    def probe_media(
+        self, tolerate_damage: bool = False, **options: Unpack[ExecutionOptions]
+    ) -> Self:
+        """Add "duration_s", "width", "height", "fps", "video_codec" and "audio_codec".
+
+        After `fetch(mode="file")`, only the headers of "data" are read. The column stays for a
+        decoder, but is not written if only filters lie between this stage and `write_delta`.
+
+        Args:
+            tolerate_damage: Accept a file that is shorter than it declares, and add "is_damaged".
+        """
+        prober = MediaProber(tolerate_damage)
+        return self._add_stage(build_stage("map", prober, options, default_name="probe_media"))
 
     def decode_video(
         self,
@@ -249,14 +265,26 @@ class Pipeline:
         sample_rate: int = 16_000,
         window_s: float = 1.0,
         tolerate_damage: bool = False,
+        if_missing: Literal["error", "skip"] = "error",
+        start_column: str | None = None,
+        end_column: str | None = None,
         **options: Unpack[ExecutionOptions],
     ) -> Self:
         """Replace "data" with a row per `window_s` seconds: "samples" and "timestamp_s".
 
         Args:
             tolerate_damage: As for `decode_video`.
+            if_missing: "skip" gives a file without an audio track no rows, instead of an error.
+            start_column, end_column: Columns with seconds. Keep the samples from start to end.
         """
-        decoder = AudioDecoder(sample_rate, window_s, tolerate_damage=tolerate_damage)
+        decoder = AudioDecoder(
+            sample_rate,
+            window_s,
+            tolerate_damage=tolerate_damage,
+            if_missing=if_missing,
+            start_column=start_column,
+            end_column=end_column,
+        )
         stage = build_stage("flat_map", decoder, options, default_name="decode_audio")
         return self._add_stage(stage)
 
@@ -337,105 +365,16 @@ class Pipeline:
         if max_error_rate is not None and not 0 <= max_error_rate <= 1:
             raise ConfigurationError(f"max_error_rate must be from 0 to 1, not {max_error_rate!r}")
         return replace(
-            self._add_stage(build_stage("write", None, {"name": "write"})),
+            self._remove_probed_data()._add_stage(build_stage("write", None, {"name": "write"})),
             table_uri=table_uri,
             version=str(version),
             declared_schema=None if schema is None else _encode_schema(schema),
             volatile_columns=validate_column_names("volatile_columns", volatile_columns),
             volatile_files=validate_file_patterns(volatile_files),
             volatile_values=validate_variable_names(volatile_values),
-            on_change=_validate_on_change(on_change),
+            on_change=validate_on_change(on_change),
             max_error_rate=None if max_error_rate is None else float(max_error_rate),
         )
-
-    def build_job_spec(
-        self,
-        *,
-        limit: int | None = None,
-        retry_errors: bool = False,
-        priority: int = 0,
-        on_change: OnChange | None = None,
-        include_modules: bool = True,
-    ) -> JobSpec:
-        """Pickle the stages and, with `include_modules`, archive the local modules they import.
-
-        Args:
-            limit, retry_errors, priority: As for `Client.submit`.
-            on_change: Overrides the option of `write_delta`.
-        """
-        # It imports numpy, which a client that only watches jobs does not need.
-        from headrace.pipeline.fingerprint import add_fingerprint
-
-        if self.table_uri is None:
-            raise ConfigurationError("the pipeline has no output: end it with .write_delta(uri)")
-        if isinstance(priority, bool) or not isinstance(priority, Integral):
-            raise ConfigurationError(f"priority must be an integer, not {priority!r}")
-        packager = CodePackager(self.item_classes)
-        pinned = self._pin_snapshot()
-        stage_specs = pinned._build_stage_specs(packager.pickle_stage)
-        stage_specs = [
-            structs.replace(
-                _add_seeds(add_fingerprint(spec, stage, self.volatile_values), stage),
-                needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
-                source_paths=packager.list_source_paths() if spec.observes_files else (),
-            )
-            for spec, stage in zip(stage_specs, pinned.stages, strict=True)
-        ]
-        return JobSpec(
-            source=pinned.source,
-            stages=stage_specs if include_modules else packager.pin_sources(stage_specs),
-            table_uri=self.table_uri,
-            version=self.version,
-            declared_schema=self.declared_schema,
-            volatile_columns=list(self.volatile_columns),
-            name_checksums=sorted(packager.name_checksums),
-            max_error_rate=self.max_error_rate,
-            on_change=_validate_on_change(on_change or self.on_change),
-            priority=int(priority),
-            limit=validate_optional_count("limit", limit),
-            retry_errors=bool(retry_errors),
-            module_archive=packager.build_archive() if include_modules else b"",
-        )
-
-    def run(
-        self,
-        *,
-        workers: int = 1,
-        memory: str | int | None = None,
-        cpus: int | None = None,
-        resources: Mapping[str, int] | None = None,
-        limit: int | None = None,
-        retry_errors: bool = False,
-        on_status: Callable[[JobStatus], None] | None = None,
-        **cluster_options: Any,
-    ) -> JobStatus:
-        """Run the pipeline on a local cluster that this call starts and stops.
-
-        Inputs that already have an outcome in the table are skipped, so a second run resumes.
-
-        Args:
-            workers, memory, cpus, cluster_options: As for `LocalCluster`.
-            resources: What each worker offers. Each resource that is not named here defaults to
-                the amount that one executor of every stage needs.
-            limit, retry_errors: As for `Client.submit`.
-            on_status: As for `Job.wait`.
-
-        Raises:
-            JobFailedError: The job stopped before every input had an outcome.
-        """
-        # The only import from a higher layer: this method is shorthand for using the client.
-        from headrace.client.local import LocalCluster, compute_required_resources
-
-        # Local workers import the user's modules in place, next to their data files.
-        spec = self.build_job_spec(limit=limit, retry_errors=retry_errors, include_modules=False)
-        with LocalCluster(
-            workers,
-            memory=memory,
-            cpus=cpus,
-            resources=compute_required_resources(spec.stages, resources),
-            **cluster_options,
-        ) as cluster:
-            return cluster.client.submit_spec(spec).wait(on_status=on_status)
 
     def take(self, row_count: int = 5) -> list[dict[str, Any]]:
         """Return the first rows, computed in this process without a memory budget. Write nothing.
@@ -446,22 +385,12 @@ class Pipeline:
         from headrace.pipeline.preview import take_rows
 
         row_count = validate_count("row_count", row_count)
-        pinned = self._pin_snapshot()
+        merged = MergedPipelines(self.source, [self])
+        merged.pin_snapshot()
         with record_stage_effects() as pickle_stage:
-            specs = pinned._build_stage_specs(pickle_stage)
-            with ignore_stage_effects(pinned.stages):
-                return take_rows(pinned.source, specs, row_count)
-
-    def _pin_snapshot(self) -> Self:
-        """Return a pipeline that reads the current version of its source, even after a restart."""
-        source, stages = pin_source(self.source), self.stages
-        if isinstance(source, ResultSource) and source.snapshot:
-            from headrace.sources.result_reader import ResultReader
-
-            reader = ResultReader(source.columns, source.snapshot.table_id)
-            reader.source = source
-            stages = (replace(stages[0], factory=StageFactory(reader)), *stages[1:])
-        return replace(self, source=source, stages=stages)
+            specs = merged.build_stage_specs(pickle_stage)[: len(self.stages)]
+            with ignore_stage_effects(merged.stages):
+                return take_rows(merged.source, specs, row_count)
 
     def _normalize_output_uri(self, uri: str | os.PathLike[str], path: str) -> str:
         """`path` is that of a typical file under `uri`."""
@@ -485,47 +414,12 @@ class Pipeline:
             )
         return output_uri
 
-    def _build_stage_specs(self, pickle_stage: Callable[[str, object], bytes]) -> list[StageSpec]:
-        specs: list[StageSpec] = []
-        for index, (name, stage) in enumerate(zip(self.stage_names, self.stages, strict=True)):
-            kind = stage.method_name
-            # Before the first flat_map, an input has one row.
-            is_expanded = any(earlier.kind == "flat_map" for earlier in specs)
-            has_ordered_stage = any(later.is_stateful for later in self.stages[index + 1 :])
-            has_split = stage.factory is not None and stage.factory.split is not None
-            can_split = has_split or isinstance(stage.fn, _STREAM_DECODERS)
-            root_uri = stage.fn.root_uri if isinstance(stage.fn, FileStorer) else ""
-            spec = StageSpec(
-                name=name,
-                kind=stage.kind,
-                factory=pickle_stage(name, stage.factory) if stage.factory else b"",
-                python_version=PYTHON_VERSION,
-                resources=dict(stage.resources),
-                batch_size=stage.batch_size,
-                ragged_columns=stage.ragged_columns,
-                timeout_s=stage.timeout_s,
-                is_ordered=stage.is_stateful and is_expanded,
-                is_retried=is_expanded and kind in _RETRIED_KINDS and not stage.is_stateful,
-                is_grouped=stage.is_grouped,
-                observes_files=stage.factory is not None and not stage.is_built_in,
-                volatile_files=self.volatile_files,
-                is_async=stage.is_async,
-                reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
-                is_splittable=not is_expanded and not has_ordered_stage and can_split,
-                is_deterministic=type(stage.fn) in _STREAM_DECODERS,
-                # A subclass may keep its frames.
-                fresh_column="frame" if type(stage.fn) is VideoDecoder else None,
-                feeds_writer=self.table_uri is not None and index == len(self.stages) - 2,
-                max_concurrency=stage.max_concurrency,
-                output_directory=(directory := root_uri if root_uri.startswith("/") else ""),
-                client_file_system=directory and identify_root_file_system(),
-            )
-            specs.append(spec)
-        return specs
-
-    def _has_stream_decoder(self, index: int) -> bool:
-        functions = (s.fn for s in self.stages[index:] if not isinstance(s.fn, ChecksumVerifier))
-        return isinstance(next(functions, None), _STREAM_DECODERS)
+    def _remove_probed_data(self) -> Self:
+        """A table of metadata would otherwise hold a copy of each file."""
+        functions = (stage.fn for stage in reversed(self.stages) if stage.kind != "filter")
+        if not isinstance(next(functions, None), MediaProber):
+            return self
+        return self._add_stage(build_stage("map", remove_data, {}, default_name="remove_data"))
 
     def _add_stage(self, stage: Stage) -> Self:
         if self.table_uri is not None:
@@ -535,23 +429,7 @@ class Pipeline:
         return replace(self, stages=stages)
 
 
-def _add_seeds(spec: StageSpec, stage: Stage) -> StageSpec:
-    if not isinstance(stage.fn, type) or stage.fn.__module__.startswith("headrace."):
-        return spec
-    return structs.replace(
-        spec, torch_state=read_torch_state(), seeded_modules=list_seeded_modules()
-    )
-
-
 def _encode_schema(schema: "pa.Schema") -> str:
     from headrace.table.writing.declaration import encode_declared_schema  # It imports pyarrow.
 
     return encode_declared_schema(schema)
-
-
-def _validate_on_change(on_change: OnChange) -> OnChange:
-    if on_change not in get_args(OnChange):
-        raise ConfigurationError(
-            f"on_change must be 'error', 'replay', 'reprocess' or 'keep', not {on_change!r}"
-        )
-    return on_change

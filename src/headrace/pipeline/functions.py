@@ -82,6 +82,11 @@ def restore_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> A
     return functools.lru_cache(**parameters)(function)
 
 
+def forward_row(row: Row) -> Row:
+    """The function of a stage with `StageSpec.is_implicit`."""
+    return row
+
+
 def open_row_file(row: Row) -> Row:
     """Add "data", a seekable file with the contents of the object at `row["uri"]`."""
     from headrace.storage.store import open_input

@@ -9,12 +9,12 @@ import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from numbers import Integral, Real
-from typing import Any, TypedDict
+from typing import Any, TypedDict, get_args
 
 from headrace.errors import ConfigurationError
 from headrace.pipeline.analysis.source_file import find_root_directory
 from headrace.pipeline.functions import StageFactory
-from headrace.protocol.messages.job import DEFAULT_TIMEOUT_S, StageKind
+from headrace.protocol.messages.job import DEFAULT_TIMEOUT_S, OnChange, StageKind
 
 # Stage and resource names appear in `--stages A,B` and `--resource NAME=COUNT`.
 _NAME_PATTERN = re.compile(r"[\w.-]+")
@@ -169,6 +169,14 @@ def validate_count(parameter: str, value: object) -> int:
 
 def validate_optional_count(parameter: str, value: object) -> int | None:
     return None if value is None else validate_count(parameter, value)
+
+
+def validate_on_change(on_change: OnChange) -> OnChange:
+    if on_change not in get_args(OnChange):
+        raise ConfigurationError(
+            f"on_change must be 'error', 'replay', 'reprocess' or 'keep', not {on_change!r}"
+        )
+    return on_change
 
 
 def validate_column_names(parameter: str, names: object) -> tuple[str, ...]:

@@ -1,8 +1,10 @@
 """The stage behind `Pipeline.window`."""
 
+import math
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -20,12 +22,28 @@ class WindowBuilder:
     # None means `size`.
     stride: int | None = None
     drop_remainder: bool = False
+    # Each run of consecutive rows with one value in this column is treated like an input.
+    by: str | None = None
 
     def __call__(self, rows: Iterator[Row]) -> Iterator[Row]:
+        for _, run in groupby(enumerate(rows), key=lambda pair: self._build_key(*pair)):
+            yield from self._build_windows(run)
+
+    def _build_key(self, index: int, row: Row) -> object:
+        if self.by is None:
+            return None
+        if self.by not in row:
+            raise StageOutputError(
+                f"window(by={self.by!r}) needs that column, but row {index} has only {list(row)}"
+            )
+        return _convert_to_key(row[self.by])
+
+    def _build_windows(self, indexed_rows: Iterator[tuple[int, Row]]) -> Iterator[Row]:
         stride = self.stride or self.size
         window: deque[Row] = deque()
-        start = 0
-        for index, row in enumerate(rows):
+        start = -1
+        for index, row in indexed_rows:
+            start = index if start < 0 else start
             if index >= start:
                 window.append(row)
             if len(window) == self.size:
@@ -34,6 +52,15 @@ class WindowBuilder:
         while window and not self.drop_remainder:
             yield _take_window(window, start, stride)
             start += stride
+
+
+def _convert_to_key(value: Any) -> object:
+    """Return an object that `==` compares to one boolean. NaN is a null, as in a data frame."""
+    if isinstance(value, np.ndarray | np.generic) or is_tensor(value):
+        value = value.tolist()
+    if isinstance(value, list | tuple):
+        return list(map(_convert_to_key, value))
+    return None if isinstance(value, float) and math.isnan(value) else value
 
 
 def _take_window(window: deque[Row], start: int, stride: int) -> Row:

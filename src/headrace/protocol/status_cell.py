@@ -28,6 +28,8 @@ UNKNOWN_ATTEMPT = -1
 
 _ACTIVITY_BITS = 16
 _STAGE_WAITS, _WRITER_WAITS = 1, 2
+# The cell ends with one byte per stage. In a longer chain of fused stages, several share one.
+_RETURN_FLAG_COUNT = 16
 
 
 class ExecutorStatus(NamedTuple):
@@ -55,6 +57,8 @@ class ExecutorStatus(NamedTuple):
 class StatusCell:
     def __init__(self, memory: memoryview, offset: int) -> None:
         self._words = memory[offset : offset + STATUS_CELL_BYTES].cast("q")
+        end = offset + STATUS_CELL_BYTES
+        self._return_flags = memory[end - _RETURN_FLAG_COUNT : end]
         self._step = 0
         # A decoder calls this for each row, so it avoids the cost of a Python frame.
         self.set_row_key: Callable[[int], None] = partial(operator.setitem, self._words, 5)
@@ -63,6 +67,18 @@ class StatusCell:
         """Record the start of a call or a generator step. This restarts the timeout."""
         self._step += 1 << _ACTIVITY_BITS
         self._words[0] = self._step | activity
+
+    def record_return(self, stage_offset: int = 0) -> None:
+        """Record that a call has returned, or a generator has yielded, without an error."""
+        self._return_flags[stage_offset % _RETURN_FLAG_COUNT] = 1
+
+    def take_returns(self, stage_count: int) -> tuple[int, ...]:
+        """Return the offsets that `record_return` has got since the previous call."""
+        flags = self._return_flags
+        offsets = tuple(i for i in range(stage_count) if flags[i % _RETURN_FLAG_COUNT])
+        for offset in offsets:
+            flags[offset % _RETURN_FLAG_COUNT] = 0
+        return offsets
 
     def set_input(self, attempt_id: int, row_count: int = 1) -> None:
         self._words[1] = attempt_id
@@ -107,6 +123,7 @@ class StatusCell:
 
     def clear(self) -> None:
         self._words[5] = self._words[6] = self._words[7] = self._words[9] = 0
+        self._return_flags[:] = bytes(_RETURN_FLAG_COUNT)
         self.set_row_index(None)
         self.set_running_rows(0, 0)
         self.set_awaits_store(False)

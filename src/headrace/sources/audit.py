@@ -128,9 +128,9 @@ def _iterate_repeats(tables: Iterator[pa.Table]) -> Iterator[tuple[pa.Table, pa.
 
 
 def _check_keys_present(manifest: Manifest, start: int, block: Block) -> None:
-    keys = block.part.keys
+    keys = block.fragment.keys
     # Only manifests have a base URI. Items need no URI.
-    for name in filter(None, keys if block.part.base_uri else [keys.id]):
+    for name in filter(None, keys if block.fragment.base_uri else [keys.id]):
         values = block.read_text(name)
         is_blank = pc.or_(pc.equal(values, ""), pc.ascii_is_space(values))
         if is_blank.true_count:

@@ -26,16 +26,18 @@ from headrace.sources.columns import (
     find_column,
 )
 from headrace.sources.failures import translate_errors
-from headrace.sources.parts import Part, take_rows
+from headrace.sources.fragments import Fragment, take_rows
 from headrace.sources.resolution import resolve_uris
 from headrace.sources.text import decode_json_object
 
 
 class Block:
-    """Decoded rows of one part. `uris` are their resolved URIs, if those are known."""
+    """Decoded rows of one fragment. `uris` are their resolved URIs, if those are known."""
 
-    def __init__(self, part: Part, batch: pa.RecordBatch, uris: pa.Array | None = None) -> None:
-        self.part = part
+    def __init__(
+        self, fragment: Fragment, batch: pa.RecordBatch, uris: pa.Array | None = None
+    ) -> None:
+        self.fragment = fragment
         self.batch = batch
         self._uris = uris
         self._versions: Digests | None = None
@@ -52,19 +54,19 @@ class Block:
         """Return the rows at `row_indices`, which are strictly increasing and not empty."""
         # Resolution compiles regular expressions, so it runs once per block, not once per lease.
         uris = self.read_uris().take(row_indices)
-        return Block(self.part, take_rows(self.batch, row_indices), uris)
+        return Block(self.fragment, take_rows(self.batch, row_indices), uris)
 
     def read_columns(self, names: list[str]) -> list[pa.Array | list[Any]]:
         """Return columns as the user's file has them, and those of JSON Lines as lists.
 
         A missing JSON key and an empty cell of a CSV file are null.
         """
-        if self.part.is_json:
-            rows, partition = self.decode_json_objects(), self.part.partition
+        if self.fragment.is_json:
+            rows, partition = self.decode_json_objects(), self.fragment.partition
             return [[row.get(name, partition.get(name)) for row in rows] for name in names]
         return [
             pc.if_else(pc.equal(self.batch[name], ""), None, self.batch[name])
-            if self.part.is_delimited and name not in self.part.partition
+            if self.fragment.is_delimited and name not in self.fragment.partition
             else self.batch[name]
             for name in names
         ]
@@ -75,42 +77,44 @@ class Block:
     def read_text(self, column_name: str) -> pa.Array:
         """Return a key column as strings, in which null is the empty string."""
         column = self.batch[column_name]
-        with translate_errors(self.part.name):
+        with translate_errors(self.fragment.name):
             if column.type == pa.uuid():
                 column = pa.array([value and str(value) for value in column.to_pylist()])
             column = column.cast(pa.string())
         return column.fill_null("") if column.null_count else column
 
     def read_uris(self) -> pa.Array:
-        """Return the resolved URIs, which are empty if the part has no URI column."""
-        if self.part.keys.uri is None:
+        """Return the resolved URIs, which are empty if the fragment has no URI column."""
+        if self.fragment.keys.uri is None:
             return pa.repeat("", len(self))
         if self._uris is None:
-            uris = self.read_text(self.part.keys.uri)
-            if self.part.base_uri is not None:
-                with translate_errors(self.part.name):
-                    uris = resolve_uris(uris, self.part.base_uri)
+            uris = self.read_text(self.fragment.keys.uri)
+            if self.fragment.base_uri is not None:
+                with translate_errors(self.fragment.name):
+                    uris = resolve_uris(uris, self.fragment.base_uri)
             self._uris = uris
         return self._uris
 
     def read_ids(self) -> pa.Array:
         input_ids = self.read_literal_ids()
-        return self.part.url_ids.identify_uris(input_ids) if self.part.url_ids else input_ids
+        return (
+            self.fragment.url_ids.identify_uris(input_ids) if self.fragment.url_ids else input_ids
+        )
 
     def read_literal_ids(self) -> pa.Array:
         """Return the ids with any credentials that their URLs have."""
-        return self.read_text(self.part.keys.id) if self.part.keys.id else self.read_uris()
+        return self.read_text(self.fragment.keys.id) if self.fragment.keys.id else self.read_uris()
 
     def read_versions(self) -> Digests:
         """Return, per row, a nonzero digest that changes when the input does."""
         if self._versions is None:
-            with translate_errors(self.part.name):
+            with translate_errors(self.fragment.name):
                 self._versions = np.maximum(self._compute_versions(), np.uint64(1))
         return self._versions
 
     def build_records(self, positions: Sequence[int]) -> list[InputRecord]:
         """Return one record per row. `positions` are those of the rows in the manifest."""
-        keys = self.part.keys
+        keys = self.fragment.keys
         uris = self.read_uris().to_pylist()
         id_array = self.read_ids()
         input_ids = uris if id_array is self._uris else id_array.to_pylist()
@@ -119,7 +123,9 @@ class Block:
             if id_array != self.read_literal_ids():
                 pickled_rows = map(_replace_id, pickled_rows, input_ids)
         else:
-            rows = self._build_rows(excluded_names=["input_id", "uri", *self.part.hidden_columns])
+            rows = self._build_rows(
+                excluded_names=["input_id", "uri", *self.fragment.hidden_columns]
+            )
             for row, input_id, uri in zip(rows, input_ids, uris, strict=True):
                 row["input_id"] = input_id
                 if keys.uri:
@@ -134,9 +140,9 @@ class Block:
         names = self.batch.schema.names
         if PICKLE_COLUMN in names:
             return self.batch[PICKLE_COLUMN].cast(pa.binary())
-        if set(names) <= set(self.part.keys):
+        if set(names) <= set(self.fragment.keys):
             return pa.repeat(b"[]", len(self))
-        key_names = [self.part.renames.get(name, name) for name in self.part.keys if name]
+        key_names = [self.fragment.renames.get(name, name) for name in self.fragment.keys if name]
         rows = self._build_rows(excluded_names=key_names)
         return pa.array([repr(sorted(row.items())) for row in rows], pa.binary())
 
@@ -144,11 +150,17 @@ class Block:
         names = self.batch.schema.names
         if VERSION_COLUMN in names:
             return digest_array(self.batch[VERSION_COLUMN])
-        if self.part.version_column is not None:
-            return self._digest_version_column(self.part.version_column)
+        if self.fragment.version_column is not None:
+            return self._digest_version_column(self.fragment.version_column)
         # These are the id, or are replaced by the resolved URI.
-        ignored_names = {*self.part.keys, "input_id", "uri", JSON_COLUMN, *self.part.hidden_columns}
-        renames = self.part.renames
+        ignored_names = {
+            *self.fragment.keys,
+            "input_id",
+            "uri",
+            JSON_COLUMN,
+            *self.fragment.hidden_columns,
+        }
+        renames = self.fragment.renames
         fields = {
             renames.get(name, name): self.batch[name] for name in names if name not in ignored_names
         }
@@ -157,12 +169,14 @@ class Block:
         if JSON_COLUMN in names:
             rows = self._decode_json_rows()
             for row in rows:
-                for name in ("input_id", "uri", *self.part.hidden_columns):
+                for name in ("input_id", "uri", *self.fragment.hidden_columns):
                     row.pop(name, None)
             versions += sum_json_fields(rows)
             # A stored value replaces its partition's. Both count if they are equal, because stored
             # versions must not change.
-            partition = {renames.get(key, key): item for key, item in self.part.partition.items()}
+            partition = {
+                renames.get(key, key): item for key, item in self.fragment.partition.items()
+            }
             for name in partition.keys() & fields.keys():
                 value = partition[name]
                 is_replaced = [repr(row.get(name, value)) != repr(value) for row in rows]
@@ -172,7 +186,7 @@ class Block:
     def _digest_version_column(self, name: str) -> Digests:
         """Digest integers as their text, which is how a CSV file has them."""
         # Every JSON row has the version column, which replaces a partition column of that name.
-        if JSON_COLUMN not in self.batch.schema.names or name in self.part.keys:
+        if JSON_COLUMN not in self.batch.schema.names or name in self.fragment.keys:
             column = self.batch[name]
             is_integer = pa.types.is_integer(column.type)
             return digest_array(column.cast(pa.string()) if is_integer else column)
@@ -183,21 +197,21 @@ class Block:
     def _decode_json_rows(self) -> list[dict[str, Any]]:
         """Return the rows without their keys, which have columns of their own."""
         rows = self.decode_json_objects()
-        for name in set(filter(None, self.part.keys)):
+        for name in set(filter(None, self.fragment.keys)):
             for row in rows:
                 del row[find_column(row, "a key", name)]
-        if self.part.columns is None:
+        if self.fragment.columns is None:
             return rows
-        names = {name: self.part.renames.get(name, name) for name in self.part.columns}
+        names = {name: self.fragment.renames.get(name, name) for name in self.fragment.columns}
         return [{names[key]: value for key, value in row.items() if key in names} for row in rows]
 
     def _build_rows(self, excluded_names: list[str]) -> list[dict[str, Any]]:
-        hidden_names = set(self.part.hidden_columns).intersection(excluded_names)
+        hidden_names = set(self.fragment.hidden_columns).intersection(excluded_names)
         rows: list[dict[str, Any]] = [{} for _ in range(len(self))]
-        with translate_errors(self.part.name):
+        with translate_errors(self.fragment.name):
             for name, column in zip(self.batch.schema.names, self.batch.columns, strict=True):
-                is_partition = name in self.part.partition
-                name = self.part.renames.get(name, name)
+                is_partition = name in self.fragment.partition
+                name = self.fragment.renames.get(name, name)
                 if name == JSON_COLUMN:
                     for row, values in zip(rows, self._decode_json_rows(), strict=True):
                         row.update(values)

@@ -1,4 +1,4 @@
-"""Reading remote shards through the worker's `RangeCache`. This imports no pyarrow."""
+"""Reading remote objects through the worker's `RangeCache`. This imports no pyarrow."""
 
 import os
 from collections.abc import Callable
@@ -13,7 +13,7 @@ from headrace.protocol.messages.executor import Configure
 from headrace.protocol.messages.scan import compute_scan_window
 from headrace.sources.versions import check_version, is_http
 from headrace.storage.range_cache import CachedRange, RangeCache, build_object_key
-from headrace.storage.reader import read_without_readahead
+from headrace.storage.reader import ObjectVersion, read_without_readahead
 from headrace.storage.store import open_object
 from headrace.storage.threads import start_call
 from headrace.units import MIB
@@ -188,6 +188,22 @@ class CachedShardReader:
                     check_version(uri, version, remote_file)
                     _copy_block(remote_file, cache_file, start, block.stop, start)
                 self._cache.publish_file(cache_file, block)
+
+
+class CachedVersion:
+    """A bucket's object, of which a worker's executors download each block only once."""
+
+    can_prefetch = False
+
+    def __init__(
+        self, reader: CachedShardReader, etag: tuple[int, str], version: ObjectVersion
+    ) -> None:
+        self.uri, self.size_bytes, self.close = version.uri, version.size_bytes, version.close
+        self._reader, self._etag, self._version = reader, etag, version
+
+    def read_range(self, offset: int, size_bytes: int) -> bytes:
+        contents = self._reader.read_members(self.uri, self._etag, {"": (offset, size_bytes)})
+        return contents[""] if contents else self._version.read_range(offset, size_bytes)
 
 
 def _copy_block(

@@ -59,18 +59,18 @@ def find_header(lines: list[str], source: ManifestSource) -> Header:
         for delimiter in DELIMITERS
         if (row := _parse_candidate(lines, line_index, delimiter))
     ]
-    key_indexes, errors = {}, []
+    key_indexes, messages = {}, []
     candidates = []
     for row in sorted(rows, key=lambda row: -sum(map(bool, row.names))):
         try:
             keys = find_key_columns(row.names, source)
         except ValueError as error:
-            errors.append(error)
+            messages.append(str(error))  # Its traceback would form a cycle with this frame.
         else:
             candidates.append(row)
             key_indexes[row.line_index, row.delimiter] = [row.names.index(k) for k in keys if k]
     if not candidates:
-        raise errors[0] if errors else ValueError("expected a header row")
+        raise ValueError(messages[0] if messages else "expected a header row")
     widest = candidates[0]
     delimiter, width = widest.delimiter, len(widest.names)
     rows_by_key = {(row.line_index, row.delimiter): row for row in rows}
@@ -114,19 +114,36 @@ def _parse_candidate(lines: list[str], line_index: int, delimiter: str) -> Heade
     return None
 
 
+class _PaddingRemover:
+    """Removes the spaces after closing quotes. The caller clears `is_within_row` after each row."""
+
+    def __init__(self, delimiter: str) -> None:
+        self.is_within_row = False
+        self._field_pattern = re.compile(
+            rf' *+("(?:[^"]++|"")*+"?)(?: ++(?=[{delimiter}\r\n]|\Z))?|([^{delimiter}]++)'
+        )
+
+    def remove_padding(self, line: str) -> str:
+        # Only a quoted value continues on another line.
+        is_quoted, self.is_within_row = self.is_within_row, True
+        if '" ' not in line:
+            return line
+        # The letter keeps the added quote from pairing with one at the start of the line.
+        prefix = '"x' if is_quoted else ""
+        return self._field_pattern.sub(r"\1\2", prefix + line)[len(prefix) :]
+
+
 class _RowReader:
     """A strict `csv.reader`. With `is_padded`, spaces may follow a closing quote."""
 
     def __init__(
         self, lines: Iterator[str], delimiter: str, quoting: Any, *, is_padded: bool
     ) -> None:
-        self._is_within_row = False
-        self._field_pattern = re.compile(
-            rf' *+("(?:[^"]++|"")*+"?)(?: ++(?=[{delimiter}\r\n]|\Z))?|([^{delimiter}]++)'
-        )
+        # With a method of this class, `_reader` would form a cycle that retains its buffers.
+        self._remover = _PaddingRemover(delimiter)
         # Without `strict`, an unclosed quote silently swallows the rows after it.
         self._reader = csv.reader(
-            map(self._remove_padding, lines) if is_padded else lines,
+            map(self._remover.remove_padding, lines) if is_padded else lines,
             delimiter=delimiter,
             quoting=quoting,
             skipinitialspace=True,
@@ -139,17 +156,8 @@ class _RowReader:
 
     def __iter__(self) -> Iterator[list[str]]:
         for cells in self._reader:
-            self._is_within_row = False
+            self._remover.is_within_row = False
             yield cells
-
-    def _remove_padding(self, line: str) -> str:
-        # Only a quoted value continues on another line.
-        is_quoted, self._is_within_row = self._is_within_row, True
-        if '" ' not in line:
-            return line
-        # The letter keeps the added quote from pairing with one at the start of the line.
-        prefix = '"x' if is_quoted else ""
-        return self._field_pattern.sub(r"\1\2", prefix + line)[len(prefix) :]
 
 
 def parse_delimited(

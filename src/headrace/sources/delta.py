@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from headrace.protocol.messages.source import DeltaSnapshot, DeltaSource, ManifestSource
 from headrace.sources.failures import translate_errors
+from headrace.sources.fragments import ExternalFile, Fragment, read_footer, spool_batches
 from headrace.sources.hive import Partition
 from headrace.sources.listing import map_files
-from headrace.sources.manifest_files import MAX_COPY_BYTES, build_manifest_part
-from headrace.sources.parts import ExternalFile, Part, read_footer, spool_batches
+from headrace.sources.manifest_files import MAX_COPY_BYTES, build_manifest_fragment
 from headrace.sources.spool import Spool
 from headrace.sources.versions import get_version
 from headrace.storage.backends.bucket import locate_object
@@ -69,25 +69,27 @@ def pin_snapshot(source: DeltaSource) -> DeltaSource:
     return replace(source, snapshot=_read_table(source, describe_table))
 
 
-def load_delta_table(source: DeltaSource, spool: Spool) -> list[Part]:
+def load_delta_table(source: DeltaSource, spool: Spool) -> list[Fragment]:
     """Return the files of a large table if they need no help from the log, or else a copy."""
     source = source if source.snapshot else pin_snapshot(source)
     columns = ManifestSource(
         [], source.id_column, source.uri_column, source.version_column, source.requires_uri
     )
 
-    def copy_rows(table: DeltaTable) -> Part:
+    def copy_rows(table: DeltaTable) -> Fragment:
         reader = pa.RecordBatchReader.from_stream(table.scan(session_config=_SCAN_OPTIONS))
         # The scan returns nested strings as views, which pyarrow cannot write to Parquet.
         table_schema = pa.schema(table.schema())
         schema = pa.schema(map(table_schema.field, reader.schema.names))
         file = spool_batches(spool, prefetch_items(batch.cast(schema) for batch in reader))
-        return build_manifest_part(source.uri, file, columns)
+        return build_manifest_fragment(source.uri, file, columns)
 
     files = _read_table(source, lambda table: _list_data_files(table, source.uri))
-    parts = _open_in_place(files, columns) if files and files.size_bytes > MAX_COPY_BYTES else []
-    parts = parts or [_read_table(source, copy_rows)]
-    return [dataclasses.replace(part, base_uri=source.uri) for part in parts]
+    fragments = (
+        _open_in_place(files, columns) if files and files.size_bytes > MAX_COPY_BYTES else []
+    )
+    fragments = fragments or [_read_table(source, copy_rows)]
+    return [dataclasses.replace(fragment, base_uri=source.uri) for fragment in fragments]
 
 
 def _list_data_files(table: DeltaTable, table_uri: str) -> _DataFiles | None:
@@ -116,20 +118,20 @@ def _list_data_files(table: DeltaTable, table_uri: str) -> _DataFiles | None:
     )
 
 
-def _open_in_place(files: _DataFiles, columns: ManifestSource) -> list[Part]:
-    """Return no parts unless every file has exactly the table's columns and types."""
+def _open_in_place(files: _DataFiles, columns: ManifestSource) -> list[Fragment]:
+    """Return no fragments unless every file has exactly the table's columns and types."""
 
-    def open_file(uri: str) -> Part | None:
+    def open_file(uri: str) -> Fragment | None:
         file = ExternalFile(uri, get_version(uri))
         partition = files.partitions_by_uri[uri]
         stored_schema = pa.schema(field for field in files.schema if field.name not in partition)
         if _describe_columns(read_footer(file)[0]) != _describe_columns(stored_schema):
             return None
-        return build_manifest_part(uri, file, columns, partition=partition)
+        return build_manifest_fragment(uri, file, columns, partition=partition)
 
     uris = sorted(files.partitions_by_uri)
-    parts = list(takewhile(bool, map_files(open_file, uris)))
-    return list(filter(None, parts)) if len(parts) == len(uris) else []
+    fragments = list(takewhile(bool, map_files(open_file, uris)))
+    return list(filter(None, fragments)) if len(fragments) == len(uris) else []
 
 
 def _describe_columns(schema: pa.Schema) -> dict[str, pa.DataType]:

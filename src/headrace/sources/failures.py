@@ -28,4 +28,5 @@ def translate_errors(uri: str) -> Iterator[None]:
         yield
     except _READ_ERRORS as error:
         # The original exception is not chained, because its message may hold a signed URL.
-        raise ManifestError(f"cannot read {redact_text(uri)}: {redact_text(str(error))}") from None
+        prefix = f"cannot read {redact_text(uri)}: "
+        raise ManifestError(prefix + redact_text(str(error)).removeprefix(prefix)) from None

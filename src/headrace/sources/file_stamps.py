@@ -61,11 +61,35 @@ class _Entry(NamedTuple):
 _ENTRY_TYPE = np.dtype([(name, "<u8") for name in _Entry._fields])
 
 
+class FirstDigests:
+    """Reads files that have no digest yet, within the budgets, and once for all tables of a job."""
+
+    def __init__(self) -> None:
+        self._budgets_s = {True: WHOLE_SECOND_BUDGET_S, False: FRACTIONAL_BUDGET_S}
+        # By the key and the stamp of a file.
+        self._entries: dict[tuple[int, int], _Entry] = {}
+
+    def add_digest(self, path: str, status: os.stat_result, entry: _Entry) -> _Entry:
+        is_whole_second, key = status.st_mtime_ns % 10**9 == 0, (entry.key, entry.stamp)
+        if key not in self._entries:
+            if status.st_size >= self._budgets_s[is_whole_second] * _READ_BYTES_PER_S:
+                return entry
+            start_s = time.monotonic()
+            self._entries[key] = _read_digest(path, status, entry)
+            self._budgets_s[is_whole_second] -= time.monotonic() - start_s
+        return entry._replace(stamp=self._entries[key].stamp, digest=self._entries[key].digest)
+
+
 class FileStamps:
     """The stamps in the table at `table_uri`. Without a table, versions stay as they are."""
 
     def __init__(
-        self, table_uri: str | None, on_change: OnChange = "error", *, is_read_only: bool = False
+        self,
+        table_uri: str | None,
+        on_change: OnChange = "error",
+        *,
+        is_read_only: bool = False,
+        first_digests: FirstDigests | None = None,
     ) -> None:
         self._is_read_only = is_read_only
         self._store = TableStore(table_uri) if table_uri else None
@@ -73,7 +97,7 @@ class FileStamps:
         self._entries = np.empty(0, _ENTRY_TYPE)
         self._keys: np.ndarray | None = None
         self._changed_fields = array("Q")
-        self._budgets_s = {True: WHOLE_SECOND_BUDGET_S, False: FRACTIONAL_BUDGET_S}
+        self._first_digests = first_digests or FirstDigests()
         self._keeps_unproven_files: bool | None = None
         # The change time and path of the file that was written last.
         self._newest_file = (0, "")
@@ -111,7 +135,7 @@ class FileStamps:
             entry = entry._replace(suffix=suffix)
         if not self._is_read_only:
             if not entry.digest:
-                entry = self._add_digest(uri, status, entry)
+                entry = self._first_digests.add_digest(uri, status, entry)
             if entry != stored_entry:
                 self._changed_fields.extend(entry)
         return f"{version}-{entry.suffix:x}" if entry.suffix else version
@@ -170,15 +194,6 @@ class FileStamps:
             return is_same_version and not entry.has_stamp(os.stat(uri))
         except OSError:
             return False
-
-    def _add_digest(self, path: str, status: os.stat_result, entry: _Entry) -> _Entry:
-        is_whole_second = status.st_mtime_ns % 10**9 == 0
-        if status.st_size >= self._budgets_s[is_whole_second] * _READ_BYTES_PER_S:
-            return entry
-        start_s = time.monotonic()
-        entry = _read_digest(path, status, entry)
-        self._budgets_s[is_whole_second] -= time.monotonic() - start_s
-        return entry
 
 
 def _read_entries(store: TableStore) -> np.ndarray:

@@ -8,10 +8,12 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from itertools import chain, pairwise
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
+from headrace.errors import StorageError
 from headrace.sources.failures import translate_errors
 from headrace.sources.versions import (
     ListedFile,
@@ -26,6 +28,7 @@ from headrace.sources.versions import (
 from headrace.storage.failures import (
     Backoff,
     ObjectNotFoundError,
+    StoreAccessError,
     StoreUnavailableError,
     UnexpectedResponseError,
 )
@@ -70,6 +73,12 @@ def list_files(
     """Return the URIs that `pattern` names, or raise `ManifestError`."""
     with translate_errors(pattern):
         return [file.uri for file in expand_pattern(pattern, lookup_version, is_shard=is_shard)]
+
+
+def has_matches(pattern: str) -> bool:
+    """Return whether `pattern` names any file, or raise `ManifestError`."""
+    with translate_errors(pattern):
+        return any(_iterate_matches(pattern, get_version, False))
 
 
 def matches_pattern(pattern: str, uri: str) -> bool:
@@ -131,9 +140,26 @@ def _iterate_matches(
 ) -> Iterator[ListedFile]:
     if is_local(pattern) and os.path.isdir(pattern):
         yield from _walk_directory(pattern, _Glob.parse("**"))
-    elif _may_name_file(pattern) and (file := _find_regular_file(pattern, lookup_version)):
-        yield file
-    elif braces := _BRACES.search(pattern):
+        return
+    try:
+        file = _find_regular_file(pattern, lookup_version) if _may_name_file(pattern) else None
+    except StorageError as error:
+        # A policy for "PREFIX/*" forbids the object "PREFIX". A forbidden name is no glob.
+        files, first_file = _iterate_expansions(pattern, lookup_version, is_shard), None
+        if not isinstance(error, StoreAccessError) and not _WILDCARD.search(pattern):
+            with suppress(StorageError):
+                first_file = next(files, None)
+        if first_file is None:
+            raise
+        yield from chain([first_file], files)
+    else:
+        yield from [file] if file else _iterate_expansions(pattern, lookup_version, is_shard)
+
+
+def _iterate_expansions(
+    pattern: str, lookup_version: VersionLookup, is_shard: bool
+) -> Iterator[ListedFile]:
+    if braces := _BRACES.search(pattern):
         for alternative in _iterate_alternatives(braces):
             expansion = pattern[: braces.start()] + alternative + pattern[braces.end() :]
             if _has_wildcard(expansion):

@@ -1,6 +1,6 @@
-"""Reduction of each kind of source to a list of parts."""
+"""Reduction of each kind of source to a list of fragments."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import islice
@@ -23,9 +23,9 @@ from headrace.sources.columns import (
 )
 from headrace.sources.delimited import BATCH_ROW_COUNT
 from headrace.sources.file_stamps import FileStamps
+from headrace.sources.fragments import Fragment, build_spooled_fragment
 from headrace.sources.listing import expand_pattern
 from headrace.sources.manifest_files import load_manifest_files
-from headrace.sources.parts import Part, build_spooled_part
 from headrace.sources.selection import apply_selection
 from headrace.sources.spool import Spool
 from headrace.sources.versions import (
@@ -36,12 +36,12 @@ from headrace.sources.versions import (
 _SELECTION_THREAD_COUNT = 8
 
 
-def load_parts(
+def load_fragments(
     source: ManifestSource | DeltaSource | ResultSource | FileSource | ItemSource,
     spool: Spool,
     stamps: FileStamps,
-) -> list[Part]:
-    """Return the parts of `source` in position order, using `spool` for copies and conversions."""
+) -> list[Fragment]:
+    """Return the fragments of `source` in position order, with copies or conversions in `spool`."""
     match source:
         case ManifestSource():
             return _select_inputs(load_manifest_files(source, spool), source.selection)
@@ -54,31 +54,45 @@ def load_parts(
 
             return [load_results(source, spool)]
         case FileSource(pattern):
-            batches = _build_listing_batches(_list_inputs(pattern, stamps))
-            return [build_spooled_part(pattern, batches, None, spool)]
+            return [_spool_listing(pattern, partial(expand_pattern, pattern), spool, stamps)]
         case ItemSource(input_ids, uris, rows, versions):
             columns = {"input_id": input_ids, "uri": uris, PICKLE_COLUMN: rows}
             columns[VERSION_COLUMN] = pa.array(versions or [0] * len(rows), pa.uint64())
             batches = iter(pa.table(columns).to_batches())
-            return [build_spooled_part("the items", batches, "input_id", spool)]
+            return [build_spooled_fragment("the items", batches, "input_id", spool)]
         case _:
             assert_never(source)
 
 
-def _select_inputs(parts: list[Part], selection: Selection) -> list[Part]:
+def refine_listing(listing: Fragment, spool: Spool, stamps: FileStamps) -> Fragment:
+    """Return `listing`, the fragment of a `FileSource` without stamps, with a table's versions."""
+
+    def list_files() -> Iterator[ListedFile]:
+        for batch in listing.iterate_batches(listing.row_groups, None):
+            yield from map(ListedFile, *(column.to_pylist() for column in batch.columns))
+
+    return _spool_listing(listing.name, list_files, spool, stamps)
+
+
+def _select_inputs(fragments: list[Fragment], selection: Selection) -> list[Fragment]:
     if selection == Selection():
-        return parts
+        return fragments
     with ThreadPoolExecutor(_SELECTION_THREAD_COUNT) as pool:
-        return list(pool.map(partial(apply_selection, selection=selection), parts))
+        return list(pool.map(partial(apply_selection, selection=selection), fragments))
 
 
-def _list_inputs(pattern: str, stamps: FileStamps) -> Iterator[ListedFile]:
+def _spool_listing(
+    pattern: str, list_files: Callable[[], Iterable[ListedFile]], spool: Spool, stamps: FileStamps
+) -> Fragment:
     def list_uris() -> Iterator[str]:
-        return (file.uri for file in expand_pattern(pattern))
+        return (file.uri for file in list_files())
 
-    for uri, size_bytes, version in expand_pattern(pattern):
-        yield ListedFile(uri, size_bytes, stamps.refine_version(uri, version, list_uris))
-    stamps.save_entries()
+    def refine_files() -> Iterator[ListedFile]:
+        for uri, size_bytes, version in list_files():
+            yield ListedFile(uri, size_bytes, stamps.refine_version(uri, version, list_uris))
+        stamps.save_entries()
+
+    return build_spooled_fragment(pattern, _build_listing_batches(refine_files()), None, spool)
 
 
 def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBatch]:

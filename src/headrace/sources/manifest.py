@@ -5,9 +5,10 @@ import os
 import secrets
 import threading
 from bisect import bisect_right
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
+from functools import partial
 from itertools import accumulate
 from pathlib import Path
 from typing import Protocol
@@ -20,14 +21,14 @@ from pyroaring import BitMap
 
 from headrace.digests import Digests
 from headrace.errors import ManifestError
-from headrace.protocol.messages.job import InputRecord, OnChange
+from headrace.protocol.messages.job import InputRecord, OnChange, TableSpec
 from headrace.protocol.messages.scan import ScanResult, ScanTask
-from headrace.protocol.messages.source import ItemSource, SourceSpec, WebDatasetSource
+from headrace.protocol.messages.source import FileSource, ItemSource, SourceSpec, WebDatasetSource
 from headrace.sources.blocks import Block
-from headrace.sources.file_stamps import FileStamps
-from headrace.sources.loading import load_parts
-from headrace.sources.parts import Part, build_spooled_part
-from headrace.sources.shard_loading import ShardSource
+from headrace.sources.file_stamps import FileStamps, FirstDigests
+from headrace.sources.fragments import Fragment, build_spooled_fragment
+from headrace.sources.loading import load_fragments, refine_listing
+from headrace.sources.shard_loading import load_shards
 from headrace.sources.spool import Spool
 from headrace.sources.url_ids import UrlIds
 from headrace.sources.versions import is_local
@@ -54,6 +55,8 @@ class GrowingSource(Protocol):
     """Finds inputs while the job runs, from the results of `scan_tasks` and their successors."""
 
     scan_tasks: list[ScanTask]
+    # The object from which its table's replay takes a sample, until that has a result.
+    sample_uri: str | None
 
     def add_results(self, results: list[ScanResult]) -> list[pa.RecordBatch]:
         """Return the rows of each result, with the columns "input_id" and "uri".
@@ -72,36 +75,75 @@ def open_manifest(
     needs_versions: bool = False,
     may_grow: bool = False,
 ) -> "Manifest":
-    """List, validate and count the inputs of `source`, or raise `ManifestError`.
+    """Like `open_manifests`, for at most one table."""
+    tables = [TableSpec(uri=table_uri, on_change=on_change)] if table_uri else []
+    return open_manifests(
+        source,
+        scratch_directory,
+        tables,
+        is_read_only=is_read_only,
+        needs_versions=needs_versions,
+        may_grow=may_grow,
+    )[0]
+
+
+def open_manifests(
+    source: SourceSpec,
+    scratch_directory: Path,
+    tables: Sequence[TableSpec],
+    *,
+    is_read_only: bool = False,
+    needs_versions: bool = False,
+    may_grow: bool = False,
+) -> "list[Manifest]":
+    """List, validate and count the inputs of `source` once, or raise `ManifestError`.
+
+    Returns:
+        A manifest for each of `tables`, or one without any. They have the same inputs at the same
+        positions, and are one object unless the versions depend on the table. Close them together.
 
     Args:
-        table_uri: The job's table. It stores the stamps of local files, and may have
-            inputs under the ids of other URLs.
-        on_change: Decides whether many local files that have only a new stamp are changed.
-        is_read_only: Write nothing to the table.
-        needs_versions: With `is_read_only`, still compare local files with the table's stamps.
+        tables: Each stores the stamps of local files, and may have inputs under the ids of other
+            URLs. Its `on_change` decides whether many files with only a new stamp are changed.
+        is_read_only: Write nothing to a table.
+        needs_versions: With `is_read_only`, still compare local files with the tables' stamps.
             Otherwise their versions lack suffixes.
         may_grow: The caller runs the tasks of `Manifest.growing_source`, if there is one.
     """
+    uris = [table.uri for table in tables]
+    has_stamps = needs_versions or not is_read_only
+    build_stamps = partial(FileStamps, is_read_only=is_read_only, first_digests=FirstDigests())
+    stamps = [build_stamps(item.uri if has_stamps else None, item.on_change) for item in tables]
+    stamps = stamps or [FileStamps(None)]
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
         cleanup.callback(spool.close)
-        url_ids = UrlIds(table_uri)
-        stamps_uri = table_uri if needs_versions or not is_read_only else None
-        stamps = FileStamps(stamps_uri, on_change, is_read_only=is_read_only)
+        build_manifest = partial(_build_manifest, source, spool, UrlIds(uris))
         if isinstance(source, WebDatasetSource):
-            shards = ShardSource(source, table_uri, stamps, is_read_only=is_read_only)
-            parts = [shards.load_part(spool, may_grow=may_grow)]
-            manifest = Manifest(parts, spool, shards if shards.scan_tasks else None)
-        else:
-            has_uri_ids = isinstance(source, ItemSource) and source.has_uri_ids
-            parts = [
-                replace(part, url_ids=url_ids) if has_uri_ids or not part.keys.id else part
-                for part in load_parts(source, spool, stamps)
+            loaded = load_shards(
+                source, spool, uris, stamps, is_read_only=is_read_only, may_grow=may_grow
+            )
+            manifests = [
+                Manifest([fragment], spool, shards if shards.scan_tasks else None)
+                for fragment, shards in loaded
             ]
-            manifest = Manifest(parts, spool)
+        elif isinstance(source, FileSource) and is_local(source.pattern) and len(stamps) > 1:
+            [listing] = load_fragments(source, spool, FileStamps(None))
+            manifests = [build_manifest([refine_listing(listing, spool, item)]) for item in stamps]
+        else:
+            manifests = [build_manifest(load_fragments(source, spool, stamps[0]))] * len(stamps)
         cleanup.pop_all()
-    return manifest
+    return manifests
+
+
+def _build_manifest(
+    source: SourceSpec, spool: Spool, url_ids: UrlIds, fragments: list[Fragment]
+) -> "Manifest":
+    has_uri_ids = isinstance(source, ItemSource) and source.has_uri_ids
+    fragments = [
+        replace(p, url_ids=url_ids) if has_uri_ids or not p.keys.id else p for p in fragments
+    ]
+    return Manifest(fragments, spool)
 
 
 class Manifest:
@@ -114,58 +156,78 @@ class Manifest:
             same version, in both. That of a manifest which grows is random, because the order of
             its rows is.
         position_limit: No input ever has this position or a later one.
-        withdrawn_ids: As for `Part`.
+        withdrawn_ids: As for `Fragment`.
     """
 
     def __init__(
-        self, parts: list[Part], spool: Spool, growing_source: GrowingSource | None = None
+        self,
+        fragments: list[Fragment],
+        spool: Spool,
+        growing_source: GrowingSource | None = None,
+        *,
+        is_growing: bool = False,
     ) -> None:
+        is_growing |= growing_source is not None
         self.growing_source = growing_source
-        self._parts = parts
+        self._fragments = fragments
         self._spool = spool
-        row_counts = (sum(group.row_count for group in part.row_groups) for part in parts)
-        self._part_starts = list(accumulate(row_counts, initial=0))
-        self.input_count = self._part_starts[-1]
+        row_counts = (
+            sum(group.row_count for group in fragment.row_groups) for fragment in fragments
+        )
+        self._fragment_starts = list(accumulate(row_counts, initial=0))
+        self.input_count = self._fragment_starts[-1]
         _check_input_count(self.input_count, MAX_INPUT_COUNT)
-        self.position_limit = MAX_GROWN_INPUT_COUNT if growing_source else self.input_count
+        self.position_limit = MAX_GROWN_INPUT_COUNT if is_growing else self.input_count
         identity = [
             (
-                part.name,
-                part.file.version,
-                part.keys,
-                part.version_column,
-                *part.partition.items(),
-                *part.describe_selection(),
+                fragment.name,
+                fragment.file.version,
+                fragment.keys,
+                fragment.version_column,
+                *fragment.partition.items(),
+                *fragment.describe_selection(),
             )
-            for part in parts
+            for fragment in fragments
         ]
         # ".." in a row follows a symbolic link to the manifest's directory, which may be changed.
-        base_uris = sorted({part.base_uri for part in parts if part.base_uri})
+        base_uris = sorted({fragment.base_uri for fragment in fragments if fragment.base_uri})
         directories = [os.fsencode(os.path.realpath(uri)) for uri in filter(is_local, base_uris)]
-        fields = [FINGERPRINT_VERSION, self._part_starts, identity, directories]
+        fields = [FINGERPRINT_VERSION, self._fragment_starts, identity, directories]
         self.fingerprint = hashlib.sha256(msgspec.json.encode(fields)).hexdigest()
-        if growing_source:
+        if is_growing:
             self.fingerprint = secrets.token_hex(32)
-        self.withdrawn_ids = [input_id for part in parts for input_id in part.withdrawn_ids]
-        self.has_unique_columns = any(part.unique_columns for part in parts)
+        self.withdrawn_ids = [
+            input_id for fragment in fragments for input_id in fragment.withdrawn_ids
+        ]
+        self.has_unique_columns = any(fragment.unique_columns for fragment in fragments)
         self._is_closed = False
         self._lock = threading.Lock()
         # Both are in order of last use. A key is the position of the first or the next row.
         self._cached_blocks: dict[int, Block] = {}
         self._cursors: dict[int, Cursor] = {}
 
-    def __reduce__(self) -> tuple[type["Manifest"], tuple[list[Part], Spool]]:
+    def __reduce__(self) -> tuple[type["Manifest"], tuple[list[Fragment], Spool]]:
         """A copy in another process of this machine reads the same inputs while this is open."""
-        return Manifest, (self._parts, self._spool)
+        return Manifest, (self._fragments, self._spool)
+
+    @property
+    def fragment_count(self) -> int:
+        return len(self._fragments)
 
     def append_batches(self, batches: list[pa.RecordBatch]) -> None:
         """Give the rows of `batches` the next positions. Only one thread may call this."""
-        input_count = self.input_count + sum(map(len, batches))
-        _check_input_count(input_count, self.position_limit)
-        if input_count > self.input_count:
-            part = build_spooled_part(self._parts[0].name, batches, "input_id", self._spool)
-            self._parts.append(part)
-            self._part_starts.append(input_count)
+        if any(map(len, batches)):
+            name = self._fragments[0].name
+            self.append_fragments([build_spooled_fragment(name, batches, "input_id", self._spool)])
+
+    def append_fragments(self, fragments: list[Fragment]) -> None:
+        """Like `append_batches`, for fragments in this manifest's spool."""
+        for fragment in fragments:
+            input_count = self.input_count + sum(group.row_count for group in fragment.row_groups)
+            _check_input_count(input_count, self.position_limit)
+            self.has_unique_columns |= bool(fragment.unique_columns)
+            self._fragments.append(fragment)
+            self._fragment_starts.append(input_count)
             self.input_count = input_count
 
     def read_inputs(self, positions: BitMap) -> list[InputRecord]:
@@ -199,8 +261,11 @@ class Manifest:
     def iterate_unique_blocks(self) -> Cursor:
         """Like `iterate_blocks`, for blocks with only the ids and the columns of `unique_by`."""
 
-        def list_columns(part: Part) -> list[str]:
-            return [*filter(None, [part.keys.id or part.keys.uri]), *part.unique_columns]
+        def list_columns(fragment: Fragment) -> list[str]:
+            return [
+                *filter(None, [fragment.keys.id or fragment.keys.uri]),
+                *fragment.unique_columns,
+            ]
 
         return prefetch_items(self._open_cursor(0, list_columns))
 
@@ -224,8 +289,10 @@ class Manifest:
 
     def describe_position(self, position: int) -> str:
         """Return the row number and file of `position`, as the user's editor shows them."""
-        part_index = bisect_right(self._part_starts, position) - 1
-        return self._parts[part_index].describe_row(position - self._part_starts[part_index])
+        fragment_index = bisect_right(self._fragment_starts, position) - 1
+        return self._fragments[fragment_index].describe_row(
+            position - self._fragment_starts[fragment_index]
+        )
 
     def close(self) -> None:
         """Release the scratch space. An audit in another thread ends with `ManifestError`."""
@@ -276,29 +343,29 @@ class Manifest:
         return start, block
 
     def _locate_row_group(self, position: int) -> tuple[int, int, int]:
-        """Return the part index, row group index and row group start that hold `position`."""
-        part_index = bisect_right(self._part_starts, position) - 1
-        row_counts = (group.row_count for group in self._parts[part_index].row_groups)
-        group_starts = list(accumulate(row_counts, initial=self._part_starts[part_index]))
+        """Return the fragment index, row group index and row group start that hold `position`."""
+        fragment_index = bisect_right(self._fragment_starts, position) - 1
+        row_counts = (group.row_count for group in self._fragments[fragment_index].row_groups)
+        group_starts = list(accumulate(row_counts, initial=self._fragment_starts[fragment_index]))
         group_index = bisect_right(group_starts, position) - 1
-        return part_index, group_index, group_starts[group_index]
+        return fragment_index, group_index, group_starts[group_index]
 
     def _open_cursor(
-        self, position: int, list_columns: Callable[[Part], list[str]] | None
+        self, position: int, list_columns: Callable[[Fragment], list[str]] | None
     ) -> Cursor:
         """Yield the blocks from the row group that holds `position` to the end of the manifest."""
         if position >= self.input_count:
             return
-        part_index, group_index, start = self._locate_row_group(position)
-        while part_index < len(self._parts):  # It includes the parts that are appended meanwhile.
-            part = self._parts[part_index]
-            column_names = list_columns(part) if list_columns else None
-            for batch in part.iterate_batches(part.row_groups[group_index:], column_names):
+        fragment_index, group_index, start = self._locate_row_group(position)
+        while fragment_index < len(self._fragments):  # It includes those appended meanwhile.
+            fragment = self._fragments[fragment_index]
+            column_names = list_columns(fragment) if list_columns else None
+            for batch in fragment.iterate_batches(fragment.row_groups[group_index:], column_names):
                 if self._is_closed:
                     raise ManifestError("the manifest is closed")
-                yield start, Block(part, batch)
+                yield start, Block(fragment, batch)
                 start += len(batch)
-            part_index, group_index = part_index + 1, 0
+            fragment_index, group_index = fragment_index + 1, 0
 
 
 def _check_input_count(input_count: int, max_count: int) -> None:
@@ -306,5 +373,5 @@ def _check_input_count(input_count: int, max_count: int) -> None:
         raise ManifestError(f"the manifest has {input_count} rows; the limit is {max_count}")
 
 
-def _list_key_columns(part: Part) -> list[str]:
-    return list(filter(None, part.keys))
+def _list_key_columns(fragment: Fragment) -> list[str]:
+    return list(filter(None, fragment.keys))

@@ -25,9 +25,15 @@ from headrace.sources.columns import (
 )
 from headrace.sources.delimited import LiteralQuotesError
 from headrace.sources.failures import translate_errors
+from headrace.sources.fragments import (
+    ExternalFile,
+    Fragment,
+    SpooledFile,
+    read_footer,
+    spool_batches,
+)
 from headrace.sources.hive import Partition, parse_partitions
 from headrace.sources.listing import VersionLookup, list_files, map_files
-from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
 from headrace.sources.pinning import check_pinned_file, open_pinned_file, pin_files
 from headrace.sources.spool import Spool
 from headrace.sources.text import FORMATS_BY_SUFFIX, get_format, parse_text
@@ -57,8 +63,8 @@ def pin_manifest(source: ManifestSource, *, may_copy: bool = True) -> list[Pinne
     return pin_files(_match_patterns(source, cache(get_version)), may_copy=may_copy)
 
 
-def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
-    """Return one part per file, in the order of `source.uris`."""
+def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Fragment]:
+    """Return one fragment per file, in the order of `source.uris`."""
     lookup_version = cache(get_version)
     pinned = {file.uri: file for file in source.pinned_files}
     patterns_by_uri = {uri: file.pattern for uri, file in pinned.items()}
@@ -76,7 +82,7 @@ def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
     is_large = sum(version.size_bytes for version in versions.values()) > MAX_COPY_BYTES
     text_uris = set(uris).difference(parquet_uris)
 
-    def load_file(uri: str) -> Part:
+    def load_file(uri: str) -> Fragment:
         file: SpooledFile | ExternalFile
         row_numbers = None
         if uri in pinned:
@@ -91,18 +97,18 @@ def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
             file = _copy_file(uri, spool)
         if uri in pinned:
             check_pinned_file(pinned[uri])
-        return build_manifest_part(uri, file, source, row_numbers, partitions[uri])
+        return build_manifest_fragment(uri, file, source, row_numbers, partitions[uri])
 
     return list(map_files(load_file, uris))
 
 
-def build_manifest_part(
+def build_manifest_fragment(
     uri: str,
     file: SpooledFile | ExternalFile,
     source: ManifestSource,
     row_numbers: BitMap | None = None,
     partition: Partition | None = None,
-) -> Part:
+) -> Fragment:
     """Check the columns of `file`. `row_numbers` is None unless it was converted from text."""
     schema, row_groups = read_footer(file)
     # Some writers also store a partition column in the file, where it has its exact type.
@@ -119,7 +125,7 @@ def build_manifest_part(
             version_column = find_version_column(schema.names, source)
         for name in filter(None, keys):
             _check_key_type(name, schema.field(name).type)
-    return Part(
+    return Fragment(
         name=remove_query(uri),
         file=file,
         row_groups=row_groups,

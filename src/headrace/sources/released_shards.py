@@ -12,7 +12,7 @@ import msgspec
 import pyarrow as pa
 
 from headrace.sources.columns import VERSION_COLUMN, KeyColumns
-from headrace.sources.parts import read_footer, spool_batches
+from headrace.sources.fragments import read_footer, spool_batches
 from headrace.sources.shard_ids import (
     DIGEST_PARAMETER,
     build_exact_id,

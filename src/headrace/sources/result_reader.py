@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from operator import attrgetter
 
 import numpy as np
@@ -20,9 +20,12 @@ from headrace.batch.columns import Columns, Record, Row
 from headrace.batch.foreign import build_object_column
 from headrace.errors import StorageError, TableError
 from headrace.protocol.messages.source import ResultSource
+from headrace.sources.cached_shards import CachedVersion
 from headrace.sources.row_cache import RowCache, ScatteredRowsError
 from headrace.sources.row_locator import RowLocator, RowRun
+from headrace.sources.webdataset import get_cached_reader
 from headrace.storage.failures import StoreAccessError
+from headrace.storage.reader import get_pinned_etag, wrap_version
 from headrace.storage.store import open_object
 from headrace.storage.uri import is_object_store, redact_text
 from headrace.table.reading.data_files import (
@@ -30,6 +33,7 @@ from headrace.table.reading.data_files import (
     build_file_schema,
     conform_rows,
     iterate_rows,
+    pin_engine_columns,
 )
 from headrace.table.schema.table_schema import ENGINE_COLUMNS
 
@@ -162,6 +166,10 @@ class _OpenFile(ExitStack):
         # A file object of Python would copy every byte twice more.
         file = open_object(uri) if is_object_store(uri) else pa.OSFile(uri)
         self.parquet = DataFileReader(self.enter_context(file))
+        if is_object_store(uri):
+            pin_engine_columns(self.parquet)
+            if (reader := get_cached_reader()) and (etag := get_pinned_etag(file)):
+                wrap_version(file, partial(CachedVersion, reader, etag))
         self.row_count: int = self.parquet.metadata.num_rows
         self.locator = RowLocator(self.parquet)
         self._table_schema = source.snapshot.schema

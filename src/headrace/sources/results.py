@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from headrace.protocol.messages.source import ResultSource
 from headrace.sources.columns import VERSION_COLUMN, KeyColumns
 from headrace.sources.failures import translate_errors
-from headrace.sources.parts import Part, read_footer, spool_batches
+from headrace.sources.fragments import Fragment, read_footer, spool_batches
 from headrace.sources.spool import Spool
 from headrace.table.delta.table_store import TableStore
 from headrace.table.reading.data_files import build_file_schema
@@ -28,14 +28,14 @@ def pin_results(source: ResultSource) -> ResultSource:
     return replace(source, snapshot=snapshot)
 
 
-def load_results(source: ResultSource, spool: Spool) -> Part:
+def load_results(source: ResultSource, spool: Spool) -> Fragment:
     """Return the rows that `ResultReader` resolves."""
     snapshot = source.snapshot or pin_results(source).snapshot
     assert snapshot is not None
     with translate_errors(source.uri):
         listing = OutputListing(TableStore(source.uri), snapshot)
         file = spool_batches(spool, _iterate_references(listing))
-    return Part(
+    return Fragment(
         name=source.uri,
         file=file,
         row_groups=read_footer(file)[1],

@@ -1,4 +1,4 @@
-"""Applies the `columns` and `filter` of a source to a part, and finds its `unique_by` columns."""
+"""Applies a source's `columns` and `filter` to a fragment, and finds its `unique_by` columns."""
 
 import re
 from collections.abc import Collection, Iterator
@@ -16,7 +16,7 @@ from headrace.sources.blocks import Block
 from headrace.sources.columns import JSON_COLUMN, find_column
 from headrace.sources.failures import translate_errors
 from headrace.sources.filters import decode_filter, evaluate_filter
-from headrace.sources.parts import Part, RowGroup, read_footer
+from headrace.sources.fragments import Fragment, RowGroup, read_footer
 from headrace.storage.threads import prefetch_items
 from headrace.units import MIB
 
@@ -32,61 +32,66 @@ _CAST_REMEDY = (
 )
 
 
-def apply_selection(part: Part, selection: Selection) -> Part:
-    """Return `part` with only the selected rows and columns, or raise `ManifestError`."""
-    if not part.row_groups:
-        return part
-    with translate_errors(part.name):
-        stored_schema = read_footer(part.file)[0]
+def apply_selection(fragment: Fragment, selection: Selection) -> Fragment:
+    """Return `fragment` with only the selected rows and columns, or raise `ManifestError`."""
+    if not fragment.row_groups:
+        return fragment
+    with translate_errors(fragment.name):
+        stored_schema = read_footer(fragment.file)[0]
         is_json = JSON_COLUMN in stored_schema.names
-        names = _list_json_keys(part) if is_json else stored_schema.names
-        names = list(dict.fromkeys([*names, *part.partition]))
+        names = _list_json_keys(fragment) if is_json else stored_schema.names
+        names = list(dict.fromkeys([*names, *fragment.partition]))
         unique_columns = [find_column(names, "unique_by", name) for name in selection.unique_by]
-        selected_part = replace(part, unique_columns=unique_columns, is_json=is_json)
+        selected_fragment = replace(fragment, unique_columns=unique_columns, is_json=is_json)
         if selection.columns is not None:
-            selected_part = _select_columns(selected_part, names, selection.columns)
+            selected_fragment = _select_columns(selected_fragment, names, selection.columns)
         if selection.filter is not None:
-            row_groups = _filter_rows(replace(part, is_json=is_json), names, selection.filter)
-            selected_part = replace(selected_part, row_groups=row_groups)
-    return selected_part
+            row_groups = _filter_rows(replace(fragment, is_json=is_json), names, selection.filter)
+            selected_fragment = replace(selected_fragment, row_groups=row_groups)
+    return selected_fragment
 
 
-def _list_json_keys(part: Part) -> list[str]:
+def _list_json_keys(fragment: Fragment) -> list[str]:
     keys: dict[str, Any] = {}
-    for batch in part.iterate_batches(part.row_groups, [JSON_COLUMN]):
-        for row in Block(part, batch).decode_json_objects():
+    for batch in fragment.iterate_batches(fragment.row_groups, [JSON_COLUMN]):
+        for row in Block(fragment, batch).decode_json_objects():
             keys |= row
     return list(keys)
 
 
-def _select_columns(part: Part, names: Collection[str], columns: tuple[str, ...]) -> Part:
+def _select_columns(
+    fragment: Fragment, names: Collection[str], columns: tuple[str, ...]
+) -> Fragment:
     requested_names: dict[str, str] = {}
     for name in columns:
         if name not in _ADDED_COLUMNS or name in names:
             stored_name = find_column(names, "columns", name)
             if (other_name := requested_names.setdefault(stored_name, name)) != name:
                 raise ValueError(f"columns has {other_name!r} and {name!r}, which are one column")
-    keys = set(filter(None, part.keys))
-    hidden_columns = set(part.unique_columns)
-    if part.version_column is not None:
-        hidden_columns.add(find_column(names, "version_column", part.version_column))
+    keys = set(filter(None, fragment.keys))
+    hidden_columns = set(fragment.unique_columns)
+    if fragment.version_column is not None:
+        hidden_columns.add(find_column(names, "version_column", fragment.version_column))
     renames = {old: new for old, new in requested_names.items() if old != new and old not in keys}
     return replace(
-        part,
+        fragment,
         columns=sorted({*keys, *requested_names, *hidden_columns}),
         hidden_columns=sorted(hidden_columns.difference(keys, requested_names)),
-        renames=part.renames | renames,
+        renames=fragment.renames | renames,
     )
 
 
-def _filter_rows(part: Part, names: Collection[str], row_filter: RowFilter) -> list[RowGroup]:
-    """Return the row groups of `part` that have selected rows, with their masks."""
+def _filter_rows(
+    fragment: Fragment, names: Collection[str], row_filter: RowFilter
+) -> list[RowGroup]:
+    """Return the row groups of `fragment` that have selected rows, with their masks."""
     expression = decode_filter(row_filter)
     stored_names = {name: find_column(names, "filter", name) for name in row_filter.columns}
-    iterate_tables = partial(_iterate_tables, part, stored_names)
+    iterate_tables = partial(_iterate_tables, fragment, stored_names)
     try:
         tables = iterate_tables()
-        if part.is_json:  # A batch in which a key is always null or an integer has another type.
+        if fragment.is_json:
+            # A batch in which a key is always null or an integer has another type.
             schemas = list({table.schema for table in tables})
             schema = pa.unify_schemas(schemas, promote_options="permissive")
             tables = (_promote_table(table, schema) for table in iterate_tables())
@@ -96,13 +101,13 @@ def _filter_rows(part: Part, names: Collection[str], row_filter: RowFilter) -> l
     except (pa.ArrowException, ValueError) as error:
         text = _CAST_OPTION_PATTERN.sub("", " ".join(str(expression).split()))
         text = text[:_MAX_DISPLAYED_FILTER_LENGTH]
-        needs_cast = part.is_delimited and isinstance(error, pa.ArrowNotImplementedError)
+        needs_cast = fragment.is_delimited and isinstance(error, pa.ArrowNotImplementedError)
         raise ValueError(
             f"cannot apply filter={text}: {error}{_CAST_REMEDY if needs_cast else ''}"
         ) from None
     mask, row_groups = pa.concat_arrays(masks), []
-    starts = accumulate((group.row_count for group in part.row_groups), initial=0)
-    for group, start in zip(part.row_groups, starts, strict=False):
+    starts = accumulate((group.row_count for group in fragment.row_groups), initial=0)
+    for group, start in zip(fragment.row_groups, starts, strict=False):
         # A slice would be pickled with the whole mask.
         group_mask = pa.concat_arrays([mask.slice(start, group.row_count)])
         if row_count := group_mask.true_count:
@@ -110,11 +115,13 @@ def _filter_rows(part: Part, names: Collection[str], row_filter: RowFilter) -> l
     return row_groups
 
 
-def _iterate_tables(part: Part, stored_names: dict[str, str]) -> Iterator[pa.Table]:
+def _iterate_tables(fragment: Fragment, stored_names: dict[str, str]) -> Iterator[pa.Table]:
     """Yield the columns that a filter names, under those names."""
     names = list(stored_names.values())
-    for batch in part.iterate_batches(part.row_groups, names or [*filter(None, part.keys)]):
-        columns = map(_build_array, stored_names, Block(part, batch).read_columns(names))
+    for batch in fragment.iterate_batches(
+        fragment.row_groups, names or [*filter(None, fragment.keys)]
+    ):
+        columns = map(_build_array, stored_names, Block(fragment, batch).read_columns(names))
         # The unnamed column gives the table its length if the filter is a constant.
         yield pa.table(
             {"": np.zeros(len(batch), bool), **dict(zip(stored_names, columns, strict=True))}

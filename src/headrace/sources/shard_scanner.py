@@ -16,8 +16,9 @@ from headrace.protocol.messages.scan import (
 from headrace.sources.cached_shards import DownloadingReader
 from headrace.sources.listing import access_file
 from headrace.sources.shards import OpenShard, ShardIndex, index_shard, needs_digest, pack_index
-from headrace.sources.versions import is_http, is_local
+from headrace.sources.versions import is_local
 from headrace.storage.range_cache import CachedRange, RangeCache, build_object_key
+from headrace.storage.reader import can_prefetch
 from headrace.storage.threads import SmallStackPool
 from headrace.units import MIB
 
@@ -91,7 +92,7 @@ class ShardScanner:
             reader = DownloadingReader(
                 shard.file,
                 cache_file,
-                None if is_http(task.uri) else self._request_pool,
+                self._request_pool if can_prefetch(shard.file) else None,
                 start=task.offset,
                 size_bytes=shard.version.size_bytes,
                 max_stop=max_stop,

@@ -31,7 +31,7 @@ from headrace.units import MIB
 if TYPE_CHECKING:
     import pyarrow as pa
 
-# The name of the part, which messages and stored fingerprints have.
+# The name of the fragment, which messages and stored fingerprints have.
 SHARDS_NAME = "the shards"
 
 

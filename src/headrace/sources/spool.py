@@ -43,7 +43,7 @@ class Spool:
         return os.pread(self._file.fileno(), extent.size_bytes, extent.offset)
 
     def open_extent(self, extent: Extent) -> BinaryIO:
-        """Return a seekable file over `extent`, with a position of its own."""
+        """Return a seekable file over `extent`, with an offset of its own."""
         return io.BufferedReader(_ExtentReader(self, extent))
 
     def close(self) -> None:
@@ -54,7 +54,7 @@ class _ExtentReader(io.RawIOBase):
     def __init__(self, spool: Spool, extent: Extent) -> None:
         self._spool = spool
         self._extent = extent
-        self._position = 0
+        self._offset = 0
 
     def readable(self) -> bool:
         return True
@@ -63,12 +63,12 @@ class _ExtentReader(io.RawIOBase):
         return True
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        self._position = max(0, (0, self._position, self._extent.size_bytes)[whence] + offset)
-        return self._position
+        self._offset = max(0, (0, self._offset, self._extent.size_bytes)[whence] + offset)
+        return self._offset
 
     def readinto(self, buffer: Any) -> int:
-        size_bytes = max(0, min(len(buffer), self._extent.size_bytes - self._position))
-        data = self._spool.read_extent(Extent(self._extent.offset + self._position, size_bytes))
+        size_bytes = max(0, min(len(buffer), self._extent.size_bytes - self._offset))
+        data = self._spool.read_extent(Extent(self._extent.offset + self._offset, size_bytes))
         buffer[: len(data)] = data
-        self._position += len(data)
+        self._offset += len(data)
         return len(data)

@@ -124,10 +124,10 @@ def _build_rows(start: int, block: Block, ranked_positions: dict[_Rank, BitMap])
     block_positions = BitMap(range(start, start + len(block)))
     for rank, positions in ranked_positions.items():
         ranks[np.frombuffer((positions & block_positions).to_array(), np.uint32) - start] = rank
-    is_included, names = ranks != _Rank.REPEATED, block.part.unique_columns
+    is_included, names = ranks != _Rank.REPEATED, block.fragment.unique_columns
     keys: dict[str, Digests] = {}
     checks: dict[str, Digests] = {}
-    with translate_errors(block.part.name):
+    with translate_errors(block.fragment.name):
         for index, column in enumerate(map(_encode_keys, names, block.read_columns(names))):
             if column.null_count:
                 is_included &= column.is_valid().to_numpy(zero_copy_only=False)

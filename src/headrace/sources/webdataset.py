@@ -39,9 +39,13 @@ _cached_shards: CachedShardReader | None = None
 
 
 def use_range_cache(config: Configure) -> None:
-    """Let `load_sample`, which has no context, read remote shards through the worker's cache."""
+    """Let the stages of sources, which have no context, read through the worker's cache."""
     global _cached_shards
     _cached_shards = CachedShardReader(open_range_cache(config))
+
+
+def get_cached_reader() -> CachedShardReader | None:
+    return _cached_shards
 
 
 def load_sample(row: dict[str, Any]) -> dict[str, Any]:

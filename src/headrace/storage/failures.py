@@ -46,6 +46,8 @@ class StoreUnavailableError(StorageError):
     status = 0
     # The response has an error code of the bucket's service, so it is not a gateway's.
     has_error_code = False
+    # The host has refused the TCP connection.
+    is_refused = False
 
 
 class UnexpectedResponseError(StoreUnavailableError):

@@ -77,7 +77,18 @@ class RangeCache:
             os.link(file.name, self._directory / cached_range.name)
         self._evict_files()
 
-    def _evict_files(self) -> None:
+    def reserve_space(self, file: BinaryIO, size_bytes: int) -> bool:
+        """Make room for a file of `create_file`, unless the unpublished ones exceed the limit."""
+        file.truncate(size_bytes)
+        reserved_bytes = 0
+        for path in self._directory.glob(f"*{_PARTIAL_SUFFIX}"):
+            with suppress(FileNotFoundError):
+                reserved_bytes += path.stat().st_size
+        has_room = reserved_bytes <= self._limit_bytes
+        self._evict_files(reserved_bytes * has_room)
+        return has_room
+
+    def _evict_files(self, reserved_bytes: int = 0) -> None:
         files = []
         for entry in os.scandir(self._directory):
             with suppress(FileNotFoundError):
@@ -85,7 +96,7 @@ class RangeCache:
                     _delete_if_abandoned(Path(entry.path))
                 else:
                     files.append((entry.stat().st_mtime_ns, entry.stat().st_size, entry.path))
-        excess_bytes = sum(size_bytes for _, size_bytes, _ in files) - self._limit_bytes
+        excess_bytes = reserved_bytes + sum(size for _, size, _ in files) - self._limit_bytes
         for _, size_bytes, path in sorted(files):
             if excess_bytes <= 0:
                 break

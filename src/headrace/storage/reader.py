@@ -2,33 +2,51 @@
 
 import io
 import os
+import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future
-from itertools import islice
-from typing import Any, BinaryIO, NamedTuple, Protocol, cast
+from contextlib import closing
+from dataclasses import dataclass, field
+from typing import Any, BinaryIO, Protocol, cast
 
-from headrace.storage.threads import start_call
+from headrace.storage.threads import SmallStackPool, start_call
 from headrace.storage.uri import redact_text
 from headrace.units import KIB, MIB
 
+# From Python 3.14 on, the default would exceed the smallest request.
+_BUFFER_BYTES = 8 * KIB
 _MINIMUM_READAHEAD_BYTES = 64 * KIB
-_MAXIMUM_READAHEAD_BYTES = 4 * MIB
+_MAXIMUM_READAHEAD_BYTES = 8 * MIB
+_MAXIMUM_REQUEST_BYTES = 4 * MIB
+# What may be in flight for one large read, whose caller has allocated more than that.
+_MAXIMUM_DEMAND_BYTES = 16 * MIB
 # A decoder skips the packets of other streams. Such a seek does not end a sequential run.
 _MAXIMUM_SKIP_BYTES = 256 * KIB
-# From this length of a run, the next range is requested while the current one is consumed.
-_PREFETCH_RUN_BYTES = 4 * _MAXIMUM_READAHEAD_BYTES
+# From this length of a run, a version that can stream does so, and the socket reads ahead.
+_STREAMED_RUN_BYTES = 256 * KIB
+# The readahead per byte of a run. One from the start of an object usually goes on to its end.
+_READAHEAD_FACTOR, _INITIAL_READAHEAD_FACTOR = 0.5, 3
 # `iterate_ranges` reads a remote object in blocks of at most this size, and this many at a time.
 _BLOCK_BYTES = 8 * MIB
 _CONCURRENT_BLOCK_COUNT = 3
 # The caller waits for the first blocks, so they hold this many bytes and then double.
 _FIRST_BLOCK_BYTES = 2 * MIB
+# They stop doubling at this size unless the caller consumes more within the lead time.
+_SLOW_BLOCK_BYTES = 4 * MIB
+# A block is requested this long before the caller needs it. Each late block doubles that time.
+_INITIAL_LEAD_S, _MAXIMUM_LEAD_S = 0.5, 16.0
 # A longer gap between two ranges costs more than a further request.
 _MAXIMUM_GAP_BYTES = MIB
+_CONCURRENT_PIN_COUNT = 16
 
 
 class ObjectVersion(Protocol):
-    """One version of an object. Implementations are picklable."""
+    """One version of an object. Implementations are picklable.
+
+    One that can keep a response open also has `stream_range`, with the signature of `read_range`.
+    A bucket's does not, since an open response blocks every write to that key on MinIO.
+    """
 
     uri: str
     size_bytes: int
@@ -44,7 +62,7 @@ class ObjectVersion(Protocol):
 
 def open_version(version: ObjectVersion, offset: int = 0) -> BinaryIO:
     """Return a file that reads `version`, positioned at `offset`."""
-    return cast(BinaryIO, _ObjectReader(_RangeReader(version, offset)))
+    return cast(BinaryIO, _ObjectReader(_RangeReader(version, offset), _BUFFER_BYTES))
 
 
 def duplicate_file(file: BinaryIO) -> BinaryIO:
@@ -52,7 +70,7 @@ def duplicate_file(file: BinaryIO) -> BinaryIO:
     original = _get_range_reader(file)
     duplicate = _RangeReader(original.version, 0, owner=file)
     duplicate.pinned_ranges = original.pinned_ranges
-    return cast(BinaryIO, _ObjectReader(duplicate))
+    return cast(BinaryIO, _ObjectReader(duplicate, _BUFFER_BYTES))
 
 
 def is_object_file(file: object) -> bool:
@@ -63,6 +81,16 @@ def is_object_file(file: object) -> bool:
 def is_remote_file(file: BinaryIO) -> bool:
     """Return whether `file` is an object file for which each read costs a request."""
     return is_object_file(file) and not file.name.startswith("/")
+
+
+def can_prefetch(file: BinaryIO) -> bool:
+    """Return whether concurrent range reads of an object file are faster than sequential ones."""
+    return _get_range_reader(file).version.can_prefetch
+
+
+def get_object_uri(file: BinaryIO) -> str:
+    """Unlike the `name` of an object file, this is not redacted."""
+    return _get_range_reader(file).version.uri
 
 
 def get_pinned_etag(file: BinaryIO) -> tuple[int, str] | None:
@@ -78,6 +106,18 @@ def pin_range(file: BinaryIO, offset: int, size_bytes: int) -> None:
     size_bytes = min(size_bytes, reader.version.size_bytes - offset)
     if len(reader.get_pinned_view(offset)) < size_bytes:
         reader.pinned_ranges.insert(0, (offset, reader.read_range(offset, size_bytes)))
+
+
+def pin_ranges(file: BinaryIO, ranges: Iterable[tuple[int, int]]) -> None:
+    """Like `pin_range` for each offset and size, with concurrent requests."""
+    with SmallStackPool(_CONCURRENT_PIN_COUNT) as pool:
+        list(pool.map(lambda byte_range: pin_range(file, *byte_range), ranges))
+
+
+def wrap_version(file: BinaryIO, wrap: Callable[[ObjectVersion], ObjectVersion]) -> None:
+    """Make an object file read through `wrap` of its version from now on."""
+    reader = _get_range_reader(file)
+    reader.version = wrap(reader.version)
 
 
 def read_without_readahead(file: BinaryIO, offset: int, size_bytes: int) -> bytes:
@@ -97,43 +137,92 @@ def iterate_ranges(file: BinaryIO, ranges: Iterable[tuple[int, int]]) -> Iterato
     if not is_remote_file(file):
         yield from (read_without_readahead(file, *byte_range) for byte_range in ranges)
         return
-    reader = _get_range_reader(file)
-    blocks = _group_ranges(ranges)
-    prefetch_count = _CONCURRENT_BLOCK_COUNT - 1 if reader.version.can_prefetch else 0
-    prefetches: deque[tuple[_Block, Future[bytes]]] = deque()
-    block, request = next(blocks, None), None
-    while block:
-        for later in islice(blocks, prefetch_count - len(prefetches)):
-            prefetches.append((later, start_call(reader.read_range, *later.extent)))
-        data = request.result() if request else reader.read_range(*block.extent)
-        for offset, size_bytes in block.ranges:
-            yield data[offset - block.offset : offset - block.offset + size_bytes]
-        del data
-        block, request = prefetches.popleft() if prefetches else (next(blocks, None), None)
+    with closing(_BlockReader(_get_range_reader(file), ranges)) as reader:
+        yield from reader.iterate_ranges()
 
 
-class _Block(NamedTuple):
+@dataclass(slots=True)
+class _Block:
     offset: int
-    ranges: list[tuple[int, int]]
+    size_bytes: int = 0
+    ranges: list[tuple[int, int]] = field(default_factory=list)
+
+    def add_range(self, offset: int, size_bytes: int) -> None:
+        self.ranges.append((offset, size_bytes))
+        self.size_bytes = max(self.size_bytes, offset + size_bytes - self.offset)
+
+
+class _BlockReader:
+    """Requests only what the caller will consume soon, because it may stop at any range."""
+
+    def __init__(self, reader: "_RangeReader", ranges: Iterable[tuple[int, int]]) -> None:
+        self._reader = reader
+        self._blocks = self._group_ranges(ranges)
+        self._prefetches: deque[tuple[_Block, Future[bytes]]] = deque()
+        self._max_prefetch_count = _CONCURRENT_BLOCK_COUNT - 1 if reader.version.can_prefetch else 0
+        self._lead_s = _INITIAL_LEAD_S
+        # The bytes that the caller consumes in `_lead_s`.
+        self._window_bytes: float = _SLOW_BLOCK_BYTES
+
+    def iterate_ranges(self) -> Iterator[bytes]:
+        consumed_bytes, consuming_s = 0, 0.0
+        while block := self._prefetches[0][0] if self._prefetches else next(self._blocks, None):
+            data, start_s = self._read_block(block), time.monotonic()
+            for offset, size_bytes in block.ranges:
+                start = offset - block.offset
+                yield data[start : start + size_bytes]
+                elapsed_s = max(consuming_s + time.monotonic() - start_s, 1e-9)
+                rate = (consumed_bytes + start + size_bytes) / elapsed_s
+                # The first ranges may only fill a queue of the caller.
+                if consumed_bytes or 2 * (start + size_bytes) >= len(data):
+                    self._window_bytes = rate * self._lead_s
+                self._prefetch_blocks(len(data) - start - size_bytes)
+            # The halves let the rate follow a change.
+            consumed_bytes = (consumed_bytes + len(data)) // 2
+            consuming_s = (consuming_s + time.monotonic() - start_s) / 2
+            del data
+
+    def close(self) -> None:
+        """Free the blocks at once, which the cycle through `_blocks` would keep."""
+        self._blocks.close()
+        self._prefetches.clear()
+
+    def _read_block(self, block: _Block) -> bytes:
+        request = self._prefetches.popleft()[1] if self._prefetches else None
+        if request and not request.done():
+            self._lead_s = min(2 * self._lead_s, _MAXIMUM_LEAD_S)
+        self._prefetch_blocks(block.size_bytes)
+        return request.result() if request else self._request_block(block)
+
+    def _request_block(self, block: _Block) -> bytes:
+        return self._reader.read_range(block.offset, block.size_bytes)
+
+    def _prefetch_blocks(self, buffered_bytes: int) -> None:
+        while (
+            len(self._prefetches) < self._max_prefetch_count
+            and buffered_bytes + self._prefetched_bytes < self._window_bytes
+            and (block := next(self._blocks, None))
+        ):
+            self._prefetches.append((block, start_call(self._request_block, block)))
 
     @property
-    def extent(self) -> tuple[int, int]:
-        return self.offset, max(map(sum, self.ranges)) - self.offset
+    def _prefetched_bytes(self) -> int:
+        return sum([block.size_bytes for block, _ in self._prefetches])
 
-
-def _group_ranges(ranges: Iterable[tuple[int, int]]) -> Iterator[_Block]:
-    block, stop_offset, max_bytes = None, 0, min(_FIRST_BLOCK_BYTES, _BLOCK_BYTES)
-    for offset, size_bytes in ranges:
-        if block and not block.offset <= offset <= stop_offset + _MAXIMUM_GAP_BYTES:
+    def _group_ranges(self, ranges: Iterable[tuple[int, int]]) -> Generator[_Block, None, None]:
+        block, stop_offset, max_bytes = None, 0, min(_FIRST_BLOCK_BYTES, _BLOCK_BYTES)
+        for offset, size_bytes in ranges:
+            if block and not block.offset <= offset <= stop_offset + _MAXIMUM_GAP_BYTES:
+                yield block
+                block = None
+            elif block and offset + size_bytes > block.offset + max_bytes:
+                yield block
+                limit_bytes = int(max(_SLOW_BLOCK_BYTES, self._window_bytes))
+                block, max_bytes = None, min(2 * max_bytes, limit_bytes, _BLOCK_BYTES)
+            block, stop_offset = block or _Block(offset), offset + size_bytes
+            block.add_range(offset, size_bytes)
+        if block:
             yield block
-            block = None
-        elif block and offset + size_bytes > block.offset + max_bytes:
-            yield block
-            block, max_bytes = None, min(2 * max_bytes, _BLOCK_BYTES)
-        block, stop_offset = block or _Block(offset, []), offset + size_bytes
-        block.ranges.append((offset, size_bytes))
-    if block:
-        yield block
 
 
 def _get_range_reader(file: BinaryIO) -> "_RangeReader":
@@ -141,7 +230,7 @@ def _get_range_reader(file: BinaryIO) -> "_RangeReader":
 
 
 class _RangeReader(io.RawIOBase):
-    """Reads ahead by half the length of the current sequential run, which bounds the waste."""
+    """Reads ahead in proportion to the current sequential run, which bounds the waste."""
 
     def __init__(self, version: ObjectVersion, offset: int, owner: BinaryIO | None = None) -> None:
         self.version = version
@@ -152,8 +241,9 @@ class _RangeReader(io.RawIOBase):
         self._offset = offset
         self._buffer = memoryview(b"")
         self._buffer_offset = self._run_offset = 0
-        # The range that follows the buffer.
-        self._prefetch: Future[bytes] | None = None
+        # The ranges that follow the buffer. A forked process lacks the threads that read them.
+        self._prefetches: deque[Future[bytes]] = deque()
+        self._prefetch_process_id = 0
         # The offset and the content of each range from `pin_range`.
         self.pinned_ranges: list[tuple[int, bytes]] = []
 
@@ -177,12 +267,12 @@ class _RangeReader(io.RawIOBase):
 
     def readall(self) -> bytes:
         output = io.BytesIO()
-        while view := self._read_view(_MAXIMUM_READAHEAD_BYTES):
+        while view := self._read_view(self.version.size_bytes):
             output.write(view)
         return output.getvalue()
 
     def close(self) -> None:
-        self._buffer, self._prefetch, self.pinned_ranges = memoryview(b""), None, []
+        self._buffer, self._prefetches, self.pinned_ranges = memoryview(b""), deque(), []
         if self._owner is None:
             self.version.close()
         super().close()
@@ -192,7 +282,7 @@ class _RangeReader(io.RawIOBase):
         views = (
             memoryview(data)[offset - start :]
             for start, data in self.pinned_ranges
-            if start <= offset
+            if start <= offset < start + len(data)
         )
         return max(views, key=len, default=memoryview(b""))
 
@@ -215,23 +305,53 @@ class _RangeReader(io.RawIOBase):
 
     def _replace_buffer(self, size_bytes: int) -> None:
         end_offset = self._buffer_offset + len(self._buffer)
-        prefetch, self._prefetch = self._prefetch, None
         self._buffer, self._buffer_offset = memoryview(b""), self._offset
+        prefetches, self._prefetches = self._prefetches, deque()
         if not 0 <= self._offset - end_offset <= _MAXIMUM_SKIP_BYTES:
-            self._run_offset, prefetch = self._offset, None
-        run_bytes = self._offset - self._run_offset
+            self._run_offset = self._offset
+            prefetches.clear()
+        is_long_run = self._offset - self._run_offset >= _STREAMED_RUN_BYTES
+        stream_range = None if prefetches else getattr(self.version, "stream_range", None)
         if pinned_view := self.get_pinned_view(self._offset):
             self._buffer = pinned_view
-        elif prefetch is None:
-            range_bytes = max(size_bytes, run_bytes // 2, _MINIMUM_READAHEAD_BYTES)
-            range_bytes = min(range_bytes, _MAXIMUM_READAHEAD_BYTES)
-            self._buffer = memoryview(self.read_range(self._offset, range_bytes))
+        elif stream_range and (is_long_run or size_bytes > _MAXIMUM_REQUEST_BYTES):
+            size_bytes = min(max(size_bytes, _STREAMED_RUN_BYTES), _MAXIMUM_REQUEST_BYTES)
+            size_bytes = min(size_bytes, self.version.size_bytes - self._offset)
+            self._buffer = memoryview(stream_range(self._offset, size_bytes))
         else:
-            self._buffer, self._buffer_offset = memoryview(prefetch.result()), end_offset
-        end_offset = self._buffer_offset + len(self._buffer)
-        is_long_run = run_bytes >= _PREFETCH_RUN_BYTES
-        if self.version.can_prefetch and is_long_run and end_offset < self.version.size_bytes:
-            self._prefetch = start_call(self.read_range, end_offset, _MAXIMUM_READAHEAD_BYTES)
+            self._request_buffer(size_bytes, prefetches, end_offset)
+
+    def _request_buffer(
+        self, size_bytes: int, prefetches: deque[Future[bytes]], end_offset: int
+    ) -> None:
+        """Fill the buffer. `prefetches` continue from `end_offset`, where the last one ended."""
+        if self._prefetch_process_id != os.getpid():
+            self._prefetch_process_id = os.getpid()
+            prefetches.clear()
+        start = end_offset if prefetches else self._offset
+        stop = min(start + self._compute_window(size_bytes), self.version.size_bytes)
+        request = prefetches.popleft() if prefetches else None
+        # A prefetch has the full size, or ends with the object.
+        offset = start + (1 + len(prefetches)) * _MAXIMUM_REQUEST_BYTES
+        while self.version.can_prefetch and (
+            offset < min(offset + _MAXIMUM_REQUEST_BYTES, self.version.size_bytes) <= stop
+        ):
+            prefetches.append(start_call(self.read_range, offset, _MAXIMUM_REQUEST_BYTES))
+            offset += _MAXIMUM_REQUEST_BYTES
+        request_bytes = min(stop - start, _MAXIMUM_REQUEST_BYTES)
+        data = request.result() if request else self.read_range(start, request_bytes)
+        self._buffer, self._buffer_offset, self._prefetches = memoryview(data), start, prefetches
+
+    def _compute_window(self, size_bytes: int) -> int:
+        """Return how many bytes may be buffered or in flight for a read of `size_bytes`."""
+        is_initial = self._run_offset == 0 and self.version.can_prefetch
+        factor = _INITIAL_READAHEAD_FACTOR if is_initial else _READAHEAD_FACTOR
+        readahead_bytes = min(
+            int(factor * (self._offset - self._run_offset)), _MAXIMUM_READAHEAD_BYTES
+        )
+        return max(
+            _MINIMUM_READAHEAD_BYTES, readahead_bytes, min(size_bytes, _MAXIMUM_DEMAND_BYTES)
+        )
 
 
 class _ObjectReader(io.BufferedReader):

@@ -5,9 +5,7 @@ from collections.abc import Iterator
 from typing import BinaryIO
 from urllib.parse import quote
 
-from headrace.storage.backends.cloud_options import read_cloud_options
 from headrace.storage.backends.local import LocalStore
-from headrace.storage.backends.redirects import build_proxy_options
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
 from headrace.storage.listing_order import retry_listing
@@ -17,7 +15,6 @@ from headrace.storage.uri import (
     get_cloud,
     is_object_store,
     normalize_uri,
-    split_bucket_uri,
 )
 
 __all__ = [
@@ -98,7 +95,10 @@ def get_delta_location(uri: str) -> tuple[str, dict[str, str]]:
     uri = normalize_uri(uri)
     if not is_object_store(uri):
         return uri, {}
-    path = f"{get_bucket_name(uri)}/{split_bucket_uri(uri)[1]}"
-    options = read_cloud_options(uri)
+    from headrace.storage.backends.bucket import locate_object
+    from headrace.storage.backends.redirects import build_foreign_options
+
+    bucket, key = locate_object(uri)
+    path = f"{get_bucket_name(uri)}/{key}"
     # `deltalake` parses a URL, in which "%", "#" and "?" are not ordinary characters.
-    return f"{get_cloud(uri)}://{quote(path)}", options | build_proxy_options(options)
+    return f"{get_cloud(uri)}://{quote(path)}", build_foreign_options(uri, bucket.options)

@@ -2,7 +2,7 @@
 
 import os
 import re
-from urllib.parse import quote, unquote, urljoin
+from urllib.parse import unquote, urljoin
 
 from headrace.errors import ConfigurationError
 
@@ -140,13 +140,8 @@ def get_bucket_name(uri: str) -> str:
     return uri.split("/")[2].partition("@")[0]
 
 
-def encode_url(url: str) -> str:
-    """Percent-encode only what a request line cannot hold, so that signatures stay valid."""
-    return re.sub(r"[^\x21-\x7e]+", lambda match: quote(match[0]), url)
-
-
 def redact_text(text: str) -> str:
-    """Remove URL queries, URL userinfo and the values of the secret environment variables."""
+    """Remove URL userinfo, and replace URL queries and secret environment values with a marker."""
     text = _redact_secret_variables(text)
     if "://" in text:
         text = re.sub(r"://.*", _redact_line, text)
@@ -156,7 +151,7 @@ def redact_text(text: str) -> str:
 
 
 def redact_uri(uri: str) -> str:
-    """Like `redact_text` for one URI, in which nothing ends the query."""
+    """Like `redact_text` for one URI, in which nothing ends the query. A URL gets no marker."""
     if not uri.lower().startswith(("http://", "https://")):
         return redact_text(uri)
     return _USERINFO_PATTERN.sub("", _redact_secret_variables(uri)).partition("?")[0]
@@ -175,7 +170,11 @@ def redact_input_id(input_id: str) -> str:
 
 
 def _redact_line(match: re.Match[str]) -> str:
-    return _QUERY_PATTERN.sub(r"\g<url>", _USERINFO_PATTERN.sub("", match[0]))
+    return _QUERY_PATTERN.sub(_redact_query, _USERINFO_PATTERN.sub("", match[0]))
+
+
+def _redact_query(match: re.Match[str]) -> str:
+    return match[0] if match[0] == match["url"] else f"{match['url'] or ''}?[redacted]"
 
 
 def _redact_parameter(match: re.Match[str]) -> str:

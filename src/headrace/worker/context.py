@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections import deque
+from collections import defaultdict, deque
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from headrace.protocol.messages.control import (
 )
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.messages.status import LogRecord
+from headrace.protocol.stage_tree import StageTree
 from headrace.units import KIB
 from headrace.worker.call_shares import CallShares
 from headrace.worker.commands import Command, ReleasePages, SendToCoordinator
@@ -34,6 +35,9 @@ class RunContext:
         self.peer = Peer(spec.worker_id, spec.address)
         self.run_id = run.run_id
         self.stages = run.stages
+        self.tree = StageTree(run.stages)
+        # The tables that are known to have work.
+        self.table_mask = run.table_mask & self.tree.table_mask
         self.write_index = len(run.stages) - 1
         # An attempt takes under 1 KiB of the supervisor's heap until it is committed.
         self.max_attempt_count = spec.memory_bytes // (10 * KIB)
@@ -50,8 +54,10 @@ class RunContext:
         self.allocations = RateMeter(0.5)
         # Whether the plan's throughput is limited by something other than the cores.
         self.has_free_cores = True
-        # The rows per second that one executor of the splittable stage passes on.
-        self.split_row_rate = WeightedMean()
+        # Whether its few cores are busy and nothing awaits a tick. Messages then delay a stage.
+        self.is_steady = False
+        # By the index of a splittable stage: the rows per second that one executor passes on.
+        self.split_row_rates: defaultdict[int, WeightedMean] = defaultdict(WeightedMean)
         self.commands: list[Command] = []
         self.logs: deque[LogRecord] = deque(maxlen=_MAX_LOG_RECORDS_PER_HEARTBEAT)
         self.ledger = Ledger(
@@ -66,9 +72,15 @@ class RunContext:
         """Turn the provisional run into `run`, and send the messages that awaited its id."""
         self.run_id, self.is_provisional, self.admission = run.run_id, False, run.admission
         self.job_start_s = self.now_s - run.elapsed_s
+        self.table_mask = run.table_mask & self.tree.table_mask
         for message in self._deferred_messages:
             self.send_to_coordinator(replace(message, run_id=run.run_id))
         self._deferred_messages.clear()
+
+    def has_work(self, stage_index: int) -> bool:
+        """Return whether a stage is needed by a table with work, or by every table."""
+        table_mask = self.tree.get_table_mask(stage_index)
+        return table_mask == self.tree.table_mask or bool(table_mask & self.table_mask)
 
     def get_call_limit(self, stage_index: int) -> float:
         """Return the most calls of a stage that this worker may have in flight."""

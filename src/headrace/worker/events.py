@@ -29,6 +29,8 @@ class ExecutorSample(NamedTuple):
     external_bytes: int = 0
     # It waits for the digest of a file, or for the other workers to agree on what it has read.
     awaits_agreement: bool = False
+    # The offsets of its stages of which a call has returned since the previous sample.
+    returned_offsets: tuple[int, ...] = ()
 
 
 @dataclass(slots=True)
@@ -40,6 +42,8 @@ class Tick:
     silent_link_ids: tuple[int, ...] = ()
     # The CPU time of the supervisor's event loop since the previous tick.
     supervisor_cpu_s: float = 0.0
+    # The heap that a new executor has before its first request.
+    inherited_bytes: int = 0
 
 
 @dataclass(slots=True)
@@ -62,6 +66,14 @@ class AllocationRequested:
     heap_bytes: int
     kind: AllocationKind = "heap"
     library_bytes: int = 0
+
+
+@dataclass(slots=True)
+class MappingReserved:
+    """The file that a request maps has been charged for another process, so it costs nothing."""
+
+    executor_id: int
+    request_id: int
 
 
 @dataclass(slots=True)
@@ -147,6 +159,7 @@ Event = (
     Tick
     | MemoryMeasured
     | AllocationRequested
+    | MappingReserved
     | ExecutorMessageReceived
     | ExecutorExited
     | LinkOpened

@@ -4,8 +4,6 @@ import math
 from collections import Counter
 from typing import assert_never
 
-from msgspec.structs import replace
-
 from headrace.errors import ProtocolError
 from headrace.protocol.messages import control, peer
 from headrace.protocol.messages.executor import BundleWritten
@@ -17,22 +15,27 @@ from headrace.worker.commands import Command
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.draining import Drain, compute_grace_period
 from headrace.worker.exchange.links import LinkTable
+from headrace.worker.exchange.part_requests import PartRequests
 from headrace.worker.exchange.pauses import PauseTable
 from headrace.worker.exchange.transfers import Receiver, Sender
+from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.bundles import BundleTracker
-from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.attempts.lease_buffer import LeaseBuffer
 from headrace.worker.execution.grants import GrantQueue
 from headrace.worker.execution.pools.pool_set import PoolSet
+from headrace.worker.execution.pools.row_pool import RowPool
+from headrace.worker.execution.pools.stage_totals import StageTotals
 from headrace.worker.execution.pools.stalls import StallHandler
 from headrace.worker.execution.pools.supervision import Supervision
 from headrace.worker.execution.pools.suspects import SuspectScheduler
 from headrace.worker.execution.pools.write_pool import WritePool
 from headrace.worker.memory.reclaimer import MemoryReclaimer
 from headrace.worker.planning.averages import RateMeter
+from headrace.worker.tick_interval import compute_tick_interval
 
-# A longer gap between ticks means that the worker was paused, and counts against no timeout.
-_MAX_TICK_S = 3 * events.TICK_INTERVAL_S
+# A longer delay of a tick means that the worker was paused, and counts against no timeout.
+_MAX_TICK_DELAY_S = 2 * events.TICK_INTERVAL_S
 _MEMORY_EVENTS = (events.AllocationRequested, events.MemoryMeasured)
 
 
@@ -67,14 +70,18 @@ class WorkerState:
         self._receiver = Receiver(
             context, flow, self._links, pools, self._reclaimer.free_writer_heap
         )
+        self._part_requests = PartRequests(context, self._links, pools, self._receiver)
         self._drain = Drain(context, flow)
         self.ledger = context.ledger
         # The commit of held bundles may need this worker to rewrite files.
         self.must_request_exit = False
         self._is_ending = False
         self._last_tick_s = self._next_heartbeat_s = now_s
+        self._tick_interval_s = events.TICK_INTERVAL_S
         self._heartbeat_interval_s = control.HEARTBEAT_INTERVAL_S
         self._peak_bytes = 0
+        self._stage_totals = [StageTotals(index, pools) for index in range(len(context.stages))]
+        self._counters_id = first_id
         self._supervisor_cpu = RateMeter(1.0)
         self._writer_meter = write_pool.monitor.meter if write_pool else None
 
@@ -83,8 +90,20 @@ class WorkerState:
         return bool(self._grants.waiting)
 
     @property
+    def tick_interval_s(self) -> float:
+        """The time from the previous `Tick` to the next. Any event can shorten it."""
+        is_urgent = self.is_waiting_for_memory or self._context.is_draining
+        is_urgent = is_urgent or self._part_requests.has_idle_core
+        return events.TICK_INTERVAL_S if is_urgent else self._tick_interval_s
+
+    @property
     def has_attempts(self) -> bool:
         return bool(self._flow.attempts)
+
+    @property
+    def has_work(self) -> bool:
+        """Whether it runs an input, a rewrite or a scan, or constructs a stage."""
+        return self.has_attempts or any(e.is_working for e in self._supervision.executors.values())
 
     @property
     def is_drained(self) -> bool:
@@ -155,6 +174,8 @@ class WorkerState:
                 self._sender.finish_transfer(event.transfer_id)
             case events.AllocationRequested():
                 self._supervision.handle_allocation(event)
+            case events.MappingReserved():
+                self._grants.clear_request_size(event.executor_id, event.request_id)
             case events.MemoryMeasured():
                 self._supervision.record_heaps(event.heap_bytes)
                 self.ledger.set_overhead(event.overhead_bytes, event.unpolled_bytes)
@@ -217,7 +238,7 @@ class WorkerState:
                 self._suspects.crashing_indexes = event.crashing_indexes
                 self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
-                self._bundles.set_schema(event.schema)
+                self._bundles.set_schemas(event.schemas)
                 if not self._context.is_draining:
                     self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
                     self._lease_buffer.set_paused(event.is_paused)
@@ -277,6 +298,8 @@ class WorkerState:
                     self._receiver.accept_transfer(link, peer.Transfer(message.credit_id, [], {}))
                 case peer.RefuseCredit():
                     self._sender.handle_refusal(link, message)
+                case peer.RequestParts():
+                    self._part_requests.handle_request(link, message)
                 case peer.PauseAttempts():
                     self._pauses.apply_pauses(message)
                 case peer.SettleAttempts():
@@ -288,9 +311,10 @@ class WorkerState:
 
     def _handle_tick(self, tick: events.Tick) -> None:
         now_s = self._context.now_s
-        self._supervisor_cpu.decay(now_s - self._last_tick_s)
-        self._supervisor_cpu.add(tick.supervisor_cpu_s)
-        elapsed_s, self._last_tick_s = min(now_s - self._last_tick_s, _MAX_TICK_S), now_s
+        self._supervisor_cpu.record_interval(tick.supervisor_cpu_s, now_s - self._last_tick_s)
+        elapsed_s = min(now_s - self._last_tick_s, self._tick_interval_s + _MAX_TICK_DELAY_S)
+        self._last_tick_s = now_s
+        self._supervision.set_inherited_bytes(tick.inherited_bytes)
         self._context.allocations.decay(elapsed_s)
         self._flow.handle_tick(elapsed_s)
         self._lease_buffer.handle_tick(elapsed_s)
@@ -305,9 +329,12 @@ class WorkerState:
         self._grants.grant_requests()
         self._reclaimer.handle_tick()
         self._links.handle_tick(tick.silent_link_ids)
+        self._part_requests.handle_tick()
         self._supervision.settle_failures()  # A release must not replace their result.
         self._links.release_attempts(self._supervision.executors.values())
         self._drain.handle_tick(self._supervision.executors.values())
+        self._tick_interval_s = compute_tick_interval(self._context, self._pools)
+        self._context.is_steady = self._tick_interval_s > events.TICK_INTERVAL_S
         if now_s >= self._next_heartbeat_s and not self._context.is_provisional:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s
             self._send_heartbeat()
@@ -369,6 +396,7 @@ class WorkerState:
                 gains=self._pool_set.get_gains(),
                 supervisor_busy_share=self._supervisor_cpu.rate,
                 writer_computing_share=writer_meter.computing_share if writer_meter else 0.0,
+                counters_id=self._counters_id,
             )
         )
         links.unreachable_worker_ids.clear()
@@ -376,15 +404,13 @@ class WorkerState:
         context.logs.clear()
 
     def _report_stage(self, stage_index: int) -> StageReport:
-        report = StageReport(StageCounters(), 0, self._flow.queues[stage_index].size_bytes)
+        totals = self._stage_totals[stage_index]
+        report = totals.build_report()
+        report.queued_bytes = self._flow.queues[stage_index].size_bytes
+        # A part takes many seconds, so their counts say more than their rates.
+        is_split = self._context.stages[stage_index].is_splittable
         is_exchanged = 0 < stage_index < self._context.write_index
-        pools = [p for p in self._pools if p.stage_index <= stage_index < p.output_index]
-        if pools:
-            pool = max(pools, key=lambda pool: pool.counters.executor_s)
-            busy_s = pool.monitor.busy_s_by_stage[stage_index - pool.stage_index]
-            backoff_s = pool.monitor.backoff_s_by_stage[stage_index - pool.stage_index]
-            report.counters = replace(pool.counters, busy_s=busy_s, backoff_s=backoff_s)
-            report.executor_count = len(pool.executors)
+        if pools := totals.pools:
             if (call_limit := self._context.get_call_limit(stage_index)) < math.inf:
                 executors = self._supervision.executors.values()
                 call_count = sum(
@@ -394,7 +420,12 @@ class WorkerState:
                 report.call_bound = max(int(call_limit), call_count)
             report.row_rate = pools[-1].monitor.meter.row_rate
             if is_exchanged and self._receiver.get_deficit_rows(pools[-1]) > 0:
-                report.deficit_rate = max(1.0, pools[-1].plan.spare_rate)
-        if is_exchanged and self._sender.get_surplus_rows(stage_index) > 0:
-            report.surplus_rate = max(1.0, self._pool_set.compute_supply_rate(stage_index))
+                pool = pools[-1]
+                report.deficit_rate = max(1.0, pool.plan.spare_rate)
+                if is_split and isinstance(pool, RowPool):
+                    report.deficit_rate = max(1.0, pool.idle_core_count)
+        if is_exchanged and (surplus_rows := self._sender.compute_offered_rows(stage_index)) > 0:
+            report.surplus_rate = max(
+                1.0, self._pool_set.compute_supply_rate(stage_index), surplus_rows * is_split
+            )
         return report

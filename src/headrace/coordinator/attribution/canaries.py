@@ -16,6 +16,7 @@ from headrace.protocol.messages.control import (
     ReportCanaries,
 )
 from headrace.protocol.messages.outcome import Bundle
+from headrace.protocol.stage_tree import iterate_tables
 
 # Takes the result of each canary by position, and the time.
 ResultHandler = Callable[[dict[int, CanaryResult], float], None]
@@ -31,16 +32,14 @@ class _Group(NamedTuple):
     handle_results: ResultHandler
 
 
-class CanaryLeases:
-    """`outputs` are the positions that this job or an earlier one has committed."""
+class TableCanaries:
+    """`outputs` are the positions that this job or an earlier one has committed to one table."""
 
-    def __init__(self, scheduler: Scheduler, earlier_outputs: BitMap) -> None:
+    def __init__(self, table_index: int, earlier_outputs: BitMap) -> None:
+        self.table_mask = 1 << table_index
         self.outputs = earlier_outputs.copy()
-        self._scheduler = scheduler
         # The row counts and positions of recent outputs with rows, which have passed every stage.
         self._recent_outputs: deque[tuple[int, int]] = deque(maxlen=_RECENT_OUTPUT_COUNT)
-        self._groups: dict[int, _Group] = {}
-        self._group_ids = itertools.count()
         self._random = Random(0)
 
     def record_bundle(self, bundle: Bundle) -> None:
@@ -48,6 +47,12 @@ class CanaryLeases:
         row_counts = map(sum, zip(*bundle.row_counts, strict=True))
         outputs = (item for item in zip(row_counts, bundle.positions, strict=False) if item[0])
         self._recent_outputs.extend(itertools.islice(outputs, _RECENT_OUTPUT_COUNT))
+
+    def remove_inputs(self, positions: BitMap) -> None:
+        """Forget inputs that have changed since their output, and so may fail now."""
+        self.outputs -= positions
+        outputs = (item for item in self._recent_outputs if item[1] not in positions)
+        self._recent_outputs = deque(outputs, _RECENT_OUTPUT_COUNT)
 
     @property
     def has_recent_outputs(self) -> bool:
@@ -60,10 +65,26 @@ class CanaryLeases:
         ranks = self._random.sample(range(len(candidates)), min(count, len(candidates)))
         return BitMap(candidates[rank] for rank in ranks)
 
+
+class CanaryLeases:
+    """`earlier_outputs` has the positions that each table had when the run started."""
+
+    def __init__(self, scheduler: Scheduler, earlier_outputs: list[BitMap]) -> None:
+        self.tables = list(itertools.starmap(TableCanaries, enumerate(earlier_outputs)))
+        self._scheduler = scheduler
+        self._groups: dict[int, _Group] = {}
+        self._group_ids = itertools.count()
+
+    def select_table(self, table_mask: int) -> TableCanaries:
+        """Return the table of `table_mask` whose outputs most likely reach all stages."""
+        tables = (self.tables[index] for index in iterate_tables(table_mask))
+        return max(tables, key=lambda table: (table.has_recent_outputs, bool(table.outputs)))
+
     def lease_canaries(
         self,
         worker_id: str,
         positions: BitMap,
+        table_mask: int,
         handle_results: ResultHandler,
         role: CanaryRole = "canary",
         options: AttemptOptions | None = None,
@@ -71,7 +92,10 @@ class CanaryLeases:
         """Run the inputs at `positions` on the worker, and call `handle_results` exactly once."""
         group_id = next(self._group_ids)
         self._groups[group_id] = _Group(worker_id, positions, handle_results)
-        self._scheduler.grant_canaries(worker_id, group_id, positions, role, options)
+        self._scheduler.grant_canaries(worker_id, group_id, positions, table_mask, role, options)
+
+    def list_running_positions(self) -> BitMap:
+        return BitMap().union(*(group.positions for group in self._groups.values()))
 
     def handle_report(self, worker_id: str, report: ReportCanaries, time_s: float) -> None:
         group = self._groups.get(report.group_id)
@@ -92,7 +116,7 @@ class CanarySearch:
     An earlier output may have no rows, or its source may have been deleted.
     """
 
-    def __init__(self, canaries: CanaryLeases) -> None:
+    def __init__(self, canaries: TableCanaries) -> None:
         self._canaries = canaries
         self._reaching, self._unreaching = BitMap(), BitMap()
 

@@ -56,17 +56,25 @@ class _BaseRate:
 
     def explains_losses(self, loss_count: int, attempts: list[Loss]) -> bool:
         """Return whether the exposure of `attempts` may have caused `loss_count` losses."""
-        if not (mean := sum(map(self._compute_expected_count, attempts))):
+        if not (mean := self._compute_expected_count(attempts)):
             return False
         logs = (k * math.log(mean) - mean - math.lgamma(k + 1) for k in range(loss_count))
         return 1 - sum(map(math.exp, logs)) >= _SIGNIFICANCE  # The Poisson distribution's tail.
 
-    def _compute_expected_count(self, loss: Loss) -> float:
-        """Deaths come in bursts, so the rate around the attempt applies if it is the higher one."""
-        times_s = (loss.start_s - _CONFIRMATION_S, loss.death.time_s + _CONFIRMATION_S)
-        first, last = (self._totals[bisect_right(self._times_s, time_s)] for time_s in times_s)
-        worker_count = 1 if loss.is_isolated else _EXPOSED_WORKER_COUNT
-        return max(last - first, self._rate * worker_count * loss.duration_s)
+    def _compute_expected_count(self, attempts: list[Loss]) -> float:
+        """Deaths come in bursts, so the rate around an attempt applies if it is the higher one.
+
+        `attempts` follow each other, so each death of a burst can have ended only one of them.
+        """
+        count = counted_total = 0.0
+        for loss in attempts:
+            times_s = (loss.start_s - _CONFIRMATION_S, loss.death.time_s + _CONFIRMATION_S)
+            first, last = (self._totals[bisect_right(self._times_s, time_s)] for time_s in times_s)
+            worker_count = 1 if loss.is_isolated else _EXPOSED_WORKER_COUNT
+            burst_count = last - max(first, counted_total)
+            count += max(burst_count, self._rate * worker_count * loss.duration_s)
+            counted_total = max(counted_total, last)
+        return count
 
 
 class DeathLog:
@@ -149,37 +157,46 @@ class DeathLog:
         self._next_update_s = time_s
         self._classify_inputs(death.lost & self._tracked, time_s)
 
-    def clear_losses(self, positions: BitMap, *, keeps_isolated: bool = False) -> None:
-        """Note that the inputs at `positions` have not caused the deaths so far."""
+    def clear_losses(self, positions: BitMap) -> None:
+        """Take inputs that have their outcomes, and so have not caused the deaths so far."""
+        if positions := positions & self._lost:
+            self.discount_losses(positions)
+            self._lost -= positions
+            for death in self._deaths:
+                death.positions -= positions
+
+    def discount_losses(self, positions: BitMap, *, keeps_isolated: bool = False) -> None:
+        """Forget the losses of inputs whose attempt has ended otherwise, or has got further.
+
+        Such an input may yet prove fatal, so those deaths remain no part of the base rate for it.
+        """
         if not (positions := positions & self._lost):
             return
         for death in self._deaths:
-            death.positions -= positions
             death.lost -= positions
-        for subset in (self._lost, self._repeated, self.suspects, self.isolated, self.delayed):
+        for subset in (self._repeated, self.suspects, self.isolated, self.delayed):
             subset -= positions
         for position in positions & self._tracked:
             record = self._context.records[position]
             record.losses = tuple(i for i in record.losses if keeps_isolated and i.is_isolated)
-            if record.losses:
-                self._lost.add(position)
-            else:
+            if not record.losses:
                 self._tracked.remove(position)
 
     def record_progress(self, position: int) -> None:
-        """Forget the losses of an input that has got further. If it runs alone, it goes on so.
-
-        It may yet prove fatal, so those deaths remain no part of the base rate against it.
-        """
+        """Take an input that has got further. If it runs alone, it goes on so."""
         if position in self.isolated:
             record = self._context.records[position]
             record.losses = tuple(loss for loss in record.losses if not loss.is_isolated)
-        elif position in self._lost:
-            deaths = [death for death in self._deaths if position in death.positions]
-            self.clear_losses(BitMap([position]))
-            self._lost.add(position)
-            for death in deaths:
-                death.positions.add(position)
+        else:
+            self.discount_losses(BitMap([position]))
+
+    def restart_isolation(self, position: int, earlier: FailureRecord) -> None:
+        """Let a suspect run alone for its next table, which its losses there do not concern."""
+        losses = tuple(loss for loss in earlier.losses if not loss.is_isolated)
+        self._context.open_record(position).losses = losses
+        for subset in (self._lost, self._tracked, self.isolated):
+            subset.add(position)
+        self.delayed.discard(position)
 
     def handle_tick(self, time_s: float) -> None:
         if time_s < self._next_update_s:
@@ -237,6 +254,7 @@ class DeathLog:
             _TOLERANCE_S + _TOLERANCE_SHARE * max(durations_s)
         )
         min_count = _FATAL_LOSS_COUNT + bool(record.has_shared_losses or record.failed_bytes)
+        min_count += record.has_used_new_worker
         if (
             len(confirmed) >= (min_count if spread <= 1 else _IRREGULAR_LOSS_COUNT)
             and confirmed[-1].death.survivor_count is not None

@@ -198,7 +198,6 @@ class Escalation:
         )
 
     def forget_positions(self, positions: BitMap) -> None:
-        self.deaths.clear_losses(positions)
         for subset in (self._oversized, self.suspects.killed, *self._deferred.values()):
             subset -= positions
 

@@ -7,6 +7,7 @@ from random import Random
 
 from pyroaring import BitMap
 
+from headrace.coordinator.attribution.canaries import TableCanaries
 from headrace.coordinator.attribution.records import CountedFailure, FailureRecord, PolicyContext
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput
 
@@ -36,8 +37,9 @@ _MAX_RETRY_TIMEOUT_S = 150.0
 class StageEvidence:
     """Each `held` input runs, awaits a check, is `waiting` for a round, deferred or proven."""
 
-    def __init__(self, context: PolicyContext, index: int) -> None:
+    def __init__(self, context: PolicyContext, index: int, table_mask: int) -> None:
         self.index, self.spec = index, context.stages[index]
+        self._table_mask = table_mask
         self.held, self.waiting, self.last_round = BitMap(), BitMap(), BitMap()
         # Those that have timed out. Their retries are too slow to be awaited.
         self.hanging = BitMap()
@@ -62,6 +64,15 @@ class StageEvidence:
         # The last success before the latest outage, and the end of that outage so far.
         self.outage_start_s = self._outage_end_s = -math.inf
         self._period_s = self._quota_timeout_s = 0.0
+
+    @property
+    def table_mask(self) -> int:
+        """The tables below the stage that have work, or all of those if none has."""
+        return self._table_mask & self._context.hosts.membership.table_mask or self._table_mask
+
+    @property
+    def canaries(self) -> TableCanaries:
+        return self._context.canaries.select_table(self.table_mask)
 
     @property
     def is_throttled(self) -> bool:
@@ -96,7 +107,7 @@ class StageEvidence:
         elif may_be_quota and period_s < _MAX_RETRY_TIMEOUT_S:
             self._period_s = max(self._period_s, period_s)
         self.outage_start_s, self._outage_end_s = success_time_s, time_s
-        outage_s = 0.0 if self._context.canaries.outputs else time_s - success_time_s
+        outage_s = 0.0 if self.canaries.outputs else time_s - success_time_s
         self._quota_timeout_s = min(2 * max(self._period_s, outage_s), _MAX_RETRY_TIMEOUT_S)
 
     def get_quota_timeout(self, time_s: float) -> float:
@@ -110,7 +121,7 @@ class StageEvidence:
         has_waited = failure.is_executor_healthy and 2 * record.quota_timeout_s > timeout_s
         is_refusal = failure.kind == "error" and failure.may_be_outage
         is_granted = bool(
-            timeout_s and self._context.canaries.outputs and (self._period_s or not record.counted)
+            timeout_s and self.canaries.outputs and (self._period_s or not record.counted)
         )
         return is_granted and is_refusal and not has_waited
 
@@ -175,10 +186,11 @@ class StageEvidence:
             self.last_round = BitMap(self._random.sample(positions.to_array(), count))
         return self.last_round
 
-    def release_deferred(self, time_s: float, *, has_work: bool) -> None:
+    def release_deferred(self, time_s: float, outcome_s: float, *, has_work: bool) -> None:
         """Release the inputs whose next failure decides. Waiting costs nothing with `has_work`.
 
-        A hang takes long to repeat, so its last attempt starts once the job is ending.
+        A hang takes long to repeat, so its last attempt starts once the job is ending. It is
+        repeated only if it ended long before `outcome_s`, the time of the job's latest outcome.
         """
         self._is_ending = is_ending = self._context.scheduler.is_ending
         self._outage_timeout_s = OUTAGE_TIMEOUT_S if has_work else MIN_OUTAGE_TIMEOUT_S
@@ -189,7 +201,7 @@ class StageEvidence:
             while heap and time_s >= heap[0][0] + timeout_s:
                 if (position := heapq.heappop(heap)[1]) in self.held:
                     counted = self._context.records[position].list_counted(self.spec.name)
-                    is_proven = not has_work and _has_recent_hang(counted, time_s)
+                    is_proven = not has_work and _has_recent_hang(counted, outcome_s)
                     (self._proven if is_proven else self.waiting).add(position)
 
     def reject_proven_inputs(self, time_s: float) -> None:

@@ -131,7 +131,7 @@ class StageHosts:
 
         `host_ids` are required, by stage index. `main_id` runs every other stage that it can.
         """
-        indexes = range(len(self.membership.stages) - 1)
+        indexes = self.membership.needed_indexes[:-1]
         host_ids = {index: main_id for index in indexes if self.can_host(main_id, index)} | host_ids
         scheduler = self._scheduler
         holder_ids = [host_ids[0]] if 0 in host_ids else scheduler.list_retry_candidates()

@@ -83,10 +83,11 @@ class SuspectLeases:
         membership, host_ids = hosts.membership, {}
         stage_name = record.report.failure.stage
         main_index = membership.find_stage_index(stage_name) if stage_name else 0
+        avoided_ids = () if self._may_use_new_worker(record) else self._deaths.new_ids
         for index in {main_index, *failed_bytes}:
             # A machine that crashes whatever it runs must not provide the evidence.
             ranks = {
-                key: (record.failed_ids.count(key), key in self._deaths.new_ids, key != holder_id)
+                key: (record.failed_ids.count(key), key in avoided_ids, key != holder_id)
                 for key in membership.workers_by_stage[index]
                 if membership.workers[key].memory_bytes > failed_bytes.get(index, -1)
                 and hosts.has_share(key, index)
@@ -103,14 +104,22 @@ class SuspectLeases:
                 host_ids[index] = host_id
         return host_ids
 
+    def _may_use_new_worker(self, record: FailureRecord) -> bool:
+        """Return whether the input would otherwise wait for other suspects. It may do so once."""
+        if record.has_used_new_worker or record.failed_bytes or record.report.failure.stage:
+            return False
+        workers = self._context.hosts.membership.workers_by_stage[0]
+        earlier_ids = workers.keys() - self._deaths.new_ids
+        return bool(earlier_ids) and all(map(self.get_isolated_positions, earlier_ids))
+
     def _must_spare_last_worker(self) -> bool:
         """Return whether a suspect could kill a stage's last worker before it has done the rest.
 
         Workers that are all being replaced need no such protection.
         """
         leases, membership = self._context.leases, self._context.hosts.membership
-        pairs = zip(membership.workers_by_stage, self._deaths.peak_worker_counts, strict=True)
-        return any(len(workers) == 1 != count for workers, count in pairs) and (
+        workers, peak_counts = membership.workers_by_stage, self._deaths.peak_worker_counts
+        return any(len(workers[i]) == 1 != peak_counts[i] for i in membership.needed_indexes) and (
             bool(leases.available) or not leases.leased <= leases.exclusive
         )
 
@@ -129,6 +138,9 @@ class SuspectLeases:
         if not record.isolation_count:
             text = f"the input at manifest index {position} was lost repeatedly, and runs alone"
             context.history.record_event("input_suspected", text, worker_id=worker_id)
+        if position in self._deaths.isolated:  # Only then does a death show whose stage it was.
+            context.pending.separate_tables(position)
+        record.has_used_new_worker |= self._may_use_new_worker(record)
         record.isolation_count, record.lease_s = record.isolation_count + 1, time_s
         self._leased[worker_id] = BitMap([position])
         options = context.hosts.build_options(host_ids)

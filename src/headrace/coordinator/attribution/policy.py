@@ -12,6 +12,7 @@ from headrace.protocol.messages.control import AttemptOptions, AttemptRole, Cana
 from headrace.protocol.messages.failure import FailedInput, Failure
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.status import OpenCircuit
+from headrace.protocol.stage_tree import iterate_tables
 from headrace.storage.uri import redact_text
 
 # A signal from outside is rarely an input's fault, so this many kills are retried without a check.
@@ -19,23 +20,42 @@ _UNCHECKED_KILL_COUNT = 4
 
 
 class FailurePolicy:
+    """A failure counts only if its stage is above all tables of the input's current turn.
+
+    Any other one splits that turn, so an entry is due in exactly the tables of the turn. See
+    journal/branches-coordinator.md.
+    """
+
     def __init__(self, context: PolicyContext) -> None:
         self.escalation = Escalation(context)
         self._context = context
-        self._stages = {
-            spec.name: StageRounds(context, self.escalation, index)
-            for index, spec in enumerate(context.stages)
-        }
+        self._tree = tree = context.hosts.membership.tree
+        # By stage index, except that the write stage has one for each table, in their order.
+        self._stages = [
+            StageRounds(context, self.escalation, index, tree.get_table_mask(index))
+            for index in range(tree.write_index)
+        ] + [
+            StageRounds(context, self.escalation, tree.write_index, 1 << table_index)
+            for table_index in iterate_tables(tree.table_mask)
+        ]
         # The inputs whose confirming attempt has started beside a stalled call.
         self._stalled = BitMap()
+        # The number of inputs without an outcome, and when it has last changed.
+        self._outstanding_count, self._outcome_s = 0, context.start_s
 
     def record_failures(self, holder_id: str, reports: list[FailedInput], time_s: float) -> None:
-        """Take the failed attempts of inputs that the worker holds, and release their leases."""
+        """Take the worker's failed attempts, and release the leases that it still has of them."""
         context, escalation, suspects = self._context, self.escalation, self.escalation.suspects
+        held = context.leases.get_positions(holder_id)
+        reports = [report for report in reports if report.position in held]
         isolated = suspects.get_isolated_positions(holder_id)
         records, requeued, raised = [], BitMap(), BitMap()
         for report in reports:
             position, kind = report.position, report.failure.kind
+            if not self._concerns_turn(report):
+                self._split_turn(report)
+                requeued.add(position)
+                continue
             record = self._update_record(report, time_s)
             record.has_failed_in_isolation |= position in isolated
             if kind == "killed" and record.kill_count <= _UNCHECKED_KILL_COUNT:
@@ -45,7 +65,7 @@ class FailurePolicy:
             if kind != "oversized":
                 raised.add(position)
         # A broken executor also makes a fatal input raise, so its losses in isolation stay.
-        escalation.deaths.clear_losses(raised, keeps_isolated=True)
+        escalation.deaths.discount_losses(raised, keeps_isolated=True)
         suspects.killed -= raised
         suspects.update_suspects()
         context.scheduler.return_inputs(holder_id, requeued, is_lost=True)
@@ -56,7 +76,7 @@ class FailurePolicy:
                 escalation.record_shortage(record)
                 escalation.retry_oversized_input(record, time_s)
             else:
-                self._get_stage(record.report.failure).record_failure(holder_id, record, time_s)
+                self._get_stage(record.report).record_failure(holder_id, record, time_s)
 
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Count a loss for the worker's started inputs. Call it before their lease is released."""
@@ -82,17 +102,20 @@ class FailurePolicy:
         self.escalation.suspects.update_suspects()
 
     def record_bundle(self, bundle: Bundle, time_s: float) -> None:
-        self._context.canaries.record_bundle(bundle)
+        table_index, write_index = bundle.table_index, self._tree.write_index
+        self._context.canaries.tables[table_index].record_bundle(bundle)
         has_rows = any(file.row_count for file in bundle.files)
         is_reached = True
-        for stage in self._stages.values():
+        for index in (*self._tree.get_path(table_index)[:-1], write_index + table_index):
+            stage = self._stages[index]
             stage.inputs.record_outputs(bundle.positions)
             if is_reached:
                 stage.record_outputs(bundle.positions, time_s)
             is_reached &= has_rows or stage.spec.kind not in ("filter", "flat_map")
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
-        for stage, report in zip(self._stages.values(), heartbeat.stages, strict=False):
+        reports = heartbeat.stages + heartbeat.stages[-1:] * (self._tree.table_count - 1)
+        for stage, report in zip(self._stages, reports, strict=False):
             stage.record_row_count(worker_id, report.counters.output_rows, time_s)
         indexes = dict(enumerate(heartbeat.stalled_stage_indexes))
         for rank, position in enumerate(heartbeat.stalled_positions):
@@ -100,20 +123,26 @@ class FailurePolicy:
 
     def forget_positions(self, positions: BitMap) -> None:
         """Clear inputs that have an outcome."""
-        context = self._context
-        self.escalation.forget_positions(positions)
-        self._stalled -= positions
-        if positions := positions & context.recorded:
-            context.recorded -= positions
-            context.held -= positions
-            for position in positions:
-                del context.records[position]
-            for stage in self._stages.values():
-                stage.inputs.forget_positions(positions)
-            context.leases.set_exclusive(context.leases.exclusive - positions)
+        self.escalation.deaths.clear_losses(positions)
+        leases = self._context.leases
+        if leases.exclusive.intersect(positions):
+            leases.set_exclusive(leases.exclusive - positions)
+        self._forget_failures(positions)
+
+    def start_turns(self, positions: BitMap) -> None:
+        """Take inputs that run for other tables from now on. A suspect goes on running alone."""
+        context, deaths = self._context, self.escalation.deaths
+        suspects = positions & (deaths.isolated | deaths.delayed)
+        records = [context.records[position] for position in suspects]
+        deaths.discount_losses(positions - suspects)
+        self._forget_failures(positions)
+        for position, record in zip(suspects, records, strict=True):
+            deaths.restart_isolation(position, record)
+        self.escalation.suspects.update_suspects()
+        context.leases.requeue_positions(context.leases.select_unleased(positions))
 
     def issue_due_leases(self, time_s: float) -> None:
-        for stage in self._stages.values() if self._context.held else ():
+        for stage in self._stages if self._context.held else ():
             stage.issue_due_leases(time_s)
 
     def handle_tick(self, time_s: float) -> None:
@@ -121,13 +150,15 @@ class FailurePolicy:
         leases = self._context.leases
         failed = self._context.held | leases.exclusive | self._stalled
         has_work = leases.is_open or not leases.outstanding <= failed
-        for stage in self._stages.values():
-            stage.inputs.release_deferred(time_s, has_work=has_work)
+        if len(leases.outstanding) != self._outstanding_count:
+            self._outstanding_count, self._outcome_s = len(leases.outstanding), time_s
+        for stage in self._stages:
+            stage.inputs.release_deferred(time_s, self._outcome_s, has_work=has_work)
             stage.handle_tick(time_s)
 
     def take_rejected_records(self, time_s: float) -> list[FailureRecord]:
         """Return the records of the inputs that are due an error entry."""
-        for stage in self._stages.values() if self._context.held else ():
+        for stage in self._stages if self._context.held else ():
             stage.inputs.reject_proven_inputs(time_s)
         records, self._context.rejected = self._context.rejected, []
         return records
@@ -137,43 +168,83 @@ class FailurePolicy:
         faults, self._context.worker_faults = self._context.worker_faults, {}
         return faults
 
-    def find_stage_fault(self, time_s: float) -> str | None:
-        """Return why the job must stop, if a stage has been down for too long."""
-        stages = [stage for stage in self._stages.values() if stage.has_undecided_inputs]
+    def find_stage_fault(self, time_s: float, *, has_timeout: bool = True) -> str | None:
+        """Return why the job must stop. Without `has_timeout` it outlasts any outage of a stage."""
+        stages = [stage for stage in self._stages if stage.has_undecided_inputs]
         # An input that is held in one stage may yet become a canary for another.
         is_exhausted = all(stage.has_exhausted_probes for stage in stages)
         # The inputs of a later stage have passed the earlier ones.
         for stage in reversed(stages):
-            if fault := stage.find_fault(time_s, are_probes_exhausted=is_exhausted):
+            if fault := stage.find_fault(
+                time_s, are_probes_exhausted=is_exhausted, has_timeout=has_timeout
+            ):
                 return fault
         return None
 
     def list_transient_errors(self) -> dict[str, list[str]]:
         """Return the value of `AssignPeers.transient_errors`."""
-        return {
-            name: sorted(stage.inputs.transient_counts.keys() | stage.outage_types)
-            for name, stage in self._stages.items()
-            if stage.inputs.transient_counts or stage.outage_types
-        }
+        error_types: dict[str, list[str]] = {}
+        for stage in self._stages:
+            if types := stage.inputs.transient_counts.keys() | stage.outage_types:
+                name = stage.spec.name
+                error_types[name] = sorted(types.union(error_types.get(name, ())))
+        return error_types
 
     def list_open_circuits(self, time_s: float) -> list[OpenCircuit]:
         return [
             OpenCircuit(
-                stage=name,
+                stage=stage.spec.name,
                 held_input_count=len(stage.inputs.held),
                 duration_s=time_s - stage.breaker.open_since_s,
                 error=redact_text(stage.last_failure.format_error()),
             )
-            for name, stage in self._stages.items()
+            for stage in self._stages
             if stage.breaker.state == "open"
         ]
 
-    def _get_stage(self, failure: Failure) -> StageRounds:
-        return self._stages.get(failure.stage) or next(iter(self._stages.values()))
+    def _get_stage(self, report: FailedInput) -> StageRounds:
+        index = self._context.hosts.membership.find_stage_index(report.failure.stage)
+        if index == self._tree.write_index:
+            index += self._context.pending.get_mask(report.position).bit_length() - 1
+        return self._stages[index]
+
+    def _select_failed_tables(self, report: FailedInput) -> tuple[int, bool]:
+        """Return the tables of the turn that may have failed, and whether all of those have."""
+        index = self._context.hosts.membership.find_stage_index(report.failure.stage)
+        table_mask = self._tree.get_table_mask(index) & report.failure.table_mask
+        table_mask &= self._context.pending.get_mask(report.position)
+        return table_mask, index != self._tree.write_index or table_mask.bit_count() <= 1
+
+    def _concerns_turn(self, report: FailedInput) -> bool:
+        table_mask, is_certain = self._select_failed_tables(report)
+        return is_certain and table_mask == self._context.pending.get_mask(report.position)
+
+    def _split_turn(self, report: FailedInput) -> None:
+        """Let the tables that have not failed go first, because a verdict can take minutes."""
+        pending, position = self._context.pending, report.position
+        table_mask, is_certain = self._select_failed_tables(report)
+        if not is_certain:
+            pending.separate_tables(position)
+        elif table_mask:  # Otherwise the attempt was leased in an earlier turn.
+            pending.defer_tables(position, table_mask)
+        self.start_turns(BitMap([position]))
+
+    def _forget_failures(self, positions: BitMap) -> None:
+        context = self._context
+        self.escalation.forget_positions(positions)
+        self._stalled -= positions
+        if positions := positions & context.recorded:
+            context.recorded -= positions
+            context.held -= positions
+            context.rejected = [i for i in context.rejected if i.report.position not in positions]
+            for position in positions:
+                del context.records[position]
+            for stage in self._stages:
+                stage.inputs.forget_positions(positions)
 
     def _update_record(self, report: FailedInput, time_s: float) -> FailureRecord:
         context, failure = self._context, report.failure
-        record, stage = context.open_record(report.position, report), self._get_stage(failure)
+        record, stage = context.open_record(report.position, report), self._get_stage(report)
         if failure.stage != stage.spec.name:
             report.failure = failure = replace(failure, stage=stage.spec.name)
         if record.attempt_count:
@@ -186,7 +257,7 @@ class FailurePolicy:
         record.unhealthy_count = 0 if failure.is_executor_healthy else record.unhealthy_count + 1
         if failure.kind == "killed":
             record.kill_count += 1
-            if stage.breaker.record_kill(report, context.canaries.outputs, time_s):
+            if stage.breaker.record_kill(report, stage.inputs.canaries.outputs, time_s):
                 context.worker_faults[failure.worker_id] = (
                     "inputs that succeeded on other workers lost their executors: "
                     f"{failure.format_error()}"
@@ -222,8 +293,9 @@ class FailurePolicy:
         elif context.scheduler.accepts_inputs(holder_ids[0]):
             # A worker cannot hold two leases of one input.
             handle_results = partial(self._record_confirmation, holder_ids[0])
+            table_mask = context.pending.get_mask(position)
             context.canaries.lease_canaries(
-                holder_ids[0], positions, handle_results, options=options
+                holder_ids[0], positions, table_mask, handle_results, options=options
             )
         else:
             return
@@ -236,5 +308,6 @@ class FailurePolicy:
             is_timeout = isinstance(result, Failure) and result.kind == "timeout"
             if is_timeout and position in self._context.held:
                 report = replace(self._context.records[position].report, failure=result)
-                record = self._update_record(report, time_s)
-                self._get_stage(report.failure).record_failure(holder_id, record, time_s)
+                if self._concerns_turn(report):
+                    record = self._update_record(report, time_s)
+                    self._get_stage(report).record_failure(holder_id, record, time_s)

@@ -12,9 +12,11 @@ from headrace.coordinator.attribution.canaries import CanaryLeases
 from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
+from headrace.coordinator.scheduling.pending_tables import PendingTables
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.messages.failure import FailedInput, Failure
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.stage_tree import iterate_tables
 
 # Each split of the rows that were running at a crash costs a retry the latency of this many calls.
 _SPLIT_FACTOR = 8
@@ -94,6 +96,8 @@ class FailureRecord(Struct, gc=False):
     losses: tuple[Loss, ...] = ()
     # Whether another suspect has since been lost in isolation, and may have caused `losses`.
     has_shared_losses: bool = False
+    # It has run alone on a worker that may crash whatever it runs, and so needs one more loss.
+    has_used_new_worker: bool = False
     # When it was last leased as a suspect, and how often it has run in isolation.
     lease_s: float = -math.inf
     isolation_count: int = 0
@@ -147,15 +151,16 @@ class PolicyContext:
     run_id: str
     stages: list[StageSpec]
     leases: LeaseTable
+    pending: PendingTables
     scheduler: Scheduler
     canaries: CanaryLeases
     hosts: StageHosts
     history: EventHistory
-    # The inputs with the entry of an earlier job, and whether the user has asked to retry them.
-    earlier_errors: BitMap
+    # By table: the inputs with an earlier job's entry. And whether the user has asked for retries.
+    earlier_errors: list[BitMap]
     retries_errors: bool
-    # `max_error_rate=1` asks for entries even if a stage has never succeeded.
-    accepts_all_errors: bool
+    # The tables whose `max_error_rate=1` asks for entries even if a stage has never succeeded.
+    tolerant_mask: int
     start_s: float
     # Whether a worker of another job could run a stage.
     has_spare_worker: Callable[[StageSpec], bool]
@@ -175,6 +180,15 @@ class PolicyContext:
             record = self.records[position] = FailureRecord(report or build_loss_report(position))
             self.recorded.add(position)
         return record
+
+    def select_retries(self, positions: BitMap) -> BitMap:
+        """Return those of `positions` that run only for tables in which they have an entry."""
+        retries = BitMap()
+        for table_mask, group in self.pending.group_by_mask(positions).items():
+            for table_index in iterate_tables(table_mask):
+                group = group & self.earlier_errors[table_index]
+            retries |= group
+        return retries
 
 
 def build_loss_report(position: int) -> FailedInput:

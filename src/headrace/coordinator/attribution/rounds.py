@@ -45,25 +45,30 @@ _MAX_ATTEMPT_COUNT = 1000
 
 
 class StageRounds:
-    def __init__(self, context: PolicyContext, escalation: Escalation, index: int) -> None:
+    """The stage at `index`, for the tables of `table_mask`. The write stage has one per table."""
+
+    def __init__(
+        self, context: PolicyContext, escalation: Escalation, index: int, table_mask: int
+    ) -> None:
         self.spec = context.stages[index]
-        self.inputs = StageEvidence(context, index)
+        self.inputs = StageEvidence(context, index, table_mask)
         self.breaker = CircuitBreaker()
         # The error types that may have been an outage.
         self.outage_types: set[str] = set()
         self.last_failure = Failure(stage=self.spec.name, error_type="", message="")
         self._context = context
         self._index = index
-        self._later_names = {stage.name for stage in context.stages[index + 1 :]}
+        tree = context.hosts.membership.tree
+        earlier = [context.stages[i] for i in tree.list_stages(table_mask) if i < index]
+        later = [context.stages[i] for i in tree.list_descendants(index)]
+        self._later_names = {stage.name for stage in later}
         self._escalation = escalation
-        self._search = CanarySearch(context.canaries)
+        self._searches = {item.table_mask: CanarySearch(item) for item in context.canaries.tables}
         # Whether an input without output rows may have ended before the stage.
-        self._may_be_skipped = any(s.kind in ("filter", "flat_map") for s in context.stages[:index])
+        self._may_be_skipped = any(s.kind in ("filter", "flat_map") for s in earlier)
         # Canaries end after the stage if they can, so that they wait for no model. A fetched file
         # is read only by later stages, and an ordered stage gets all rows of each attempt.
-        needs_later = self.spec.kind == "fetch" or any(
-            s.is_ordered for s in context.stages[index + 1 :]
-        )
+        needs_later = self.spec.kind == "fetch" or any(stage.is_ordered for stage in later)
         self._last_index = None if self._may_be_skipped or needs_later else index
         # Whether the stage has worked in this run, and some input has been committed.
         self._is_proven = False
@@ -122,6 +127,10 @@ class StageRounds:
         )
 
     @property
+    def _search(self) -> CanarySearch:
+        return self._searches[self.inputs.canaries.table_mask]
+
+    @property
     def _runs_canaries(self) -> bool:
         return not (self._exempt and self.inputs.held <= self._exempt)
 
@@ -140,7 +149,7 @@ class StageRounds:
         report, context = record.report, self._context
         position, failure = report.position, report.failure
         self.inputs.hold_input(report)
-        is_retry = position in context.earlier_errors
+        is_retry = bool(context.select_retries(BitMap([position])))
         is_hopeless = record.attempt_count > _MAX_ATTEMPT_COUNT
         if is_hopeless and not is_retry:
             self._fault = (
@@ -150,7 +159,7 @@ class StageRounds:
         if (
             failure.kind == "invalid"
             or (position in self._exempt and failure.error_type in self._error_types)
-            or (is_retry and (is_hopeless or not context.canaries.outputs))
+            or (is_retry and (is_hopeless or not self.inputs.canaries.outputs))
         ):
             self._count_without_check(record, time_s)
             return
@@ -216,7 +225,9 @@ class StageRounds:
         ):
             self._stop_deadline_s += elapsed_s
 
-    def find_fault(self, time_s: float, *, are_probes_exhausted: bool) -> str | None:
+    def find_fault(
+        self, time_s: float, *, are_probes_exhausted: bool, has_timeout: bool = True
+    ) -> str | None:
         """Return why the job must stop, if the stage has been down for too long."""
         context, name, error = self._context, self.spec.name, self.last_failure.format_error()
         is_down = time_s >= self.breaker.open_since_s + _EXCHANGE_DELAY_S
@@ -227,12 +238,15 @@ class StageRounds:
             self._overdue_positions = None
         is_overdue = is_overdue and not self._is_probing
         # An input that has the entry of an earlier job loses nothing by getting it again.
-        has_only_retries = self.inputs.held <= context.earlier_errors
+        has_only_retries = self.inputs.held == context.select_retries(self.inputs.held)
         if has_only_retries and not context.retries_errors:
             is_overdue |= time_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
         if not (is_overdue or are_probes_exhausted):
             return self._fault
-        if not has_only_retries and (not context.accepts_all_errors or not self._failed_probes):
+        accepts_all_errors = not self.inputs.table_mask & ~context.tolerant_mask
+        if not has_only_retries and not (accepts_all_errors and self._failed_probes):
+            if not has_timeout and (is_overdue or not self._is_proven):
+                return self._fault
             if is_overdue:
                 if self._has_pending_success(time_s):
                     return self._fault
@@ -244,12 +258,14 @@ class StageRounds:
             if not self._is_proven:
                 return (
                     f"stage {name!r} has not succeeded for any input: {error}\nThe failed inputs "
-                    "have no error entry. If they are invalid, pass max_error_rate=1 to "
-                    "write_delta() to record them."
+                    "have no error entry. Fix the stage and submit the job again. Only if all "
+                    "these inputs are invalid, pass max_error_rate=1 to write_delta() to record "
+                    "them."
                 )
             if len(self.inputs.held) >= URGENT_FAILURE_COUNT:
                 return self._fault  # So many failures in a row are more likely an outage.
-        self._exempt = context.earlier_errors if has_only_retries else context.leases.outstanding
+        outstanding = context.leases.outstanding
+        self._exempt = context.select_retries(outstanding) if has_only_retries else outstanding
         self._set_state("closed", time_s)
         self._resolve_failures(self._check_count, is_stage_up=False)
         for position in self.inputs.waiting.copy():
@@ -264,7 +280,7 @@ class StageRounds:
         """
         context, row_times_s = self._context, self._row_times_s
         worker_ids = [key for key in row_times_s if time_s < row_times_s[key] + OUTAGE_TIMEOUT_S]
-        if not context.canaries.outputs:
+        if not self.inputs.canaries.outputs:
             if self._overdue_positions is None:
                 self._overdue_positions = context.leases.leased.copy()
             unfinished = self._overdue_positions & context.leases.leased
@@ -319,7 +335,7 @@ class StageRounds:
             return True
         if self.inputs.is_throttled and self.inputs.last_round.intersect(leases.leased):
             return time_s >= self._last_check_s + MAX_BACKOFF_S  # Canaries would take its quota.
-        if not context.canaries.outputs:  # The first commit brings canaries.
+        if not self.inputs.canaries.outputs:  # The first commit brings canaries.
             return leases.leased <= context.held
         interval_s = min(_INTERVAL_SHARE * (time_s - context.start_s), _MAX_INTERVAL_S)
         return not leases.available or time_s >= self._last_check_s + interval_s
@@ -346,7 +362,7 @@ class StageRounds:
         # Several workers may be faulty, and one success elsewhere is evidence against them all.
         other_ids = breaker.failed_checks.keys() | (self._unchecked_ids if is_open else set())
         self._start_check(main_id, time_s)
-        for worker_id in sorted(other_ids - {main_id}) if context.canaries.outputs else ():
+        for worker_id in sorted(other_ids - {main_id}) if self.inputs.canaries.outputs else ():
             # Without a success since its last failed check, another would only use up a quota.
             is_due = breaker.get_failed_check_time(worker_id) < breaker.success_time_s
             if is_due and self._may_check_host(worker_id):
@@ -374,18 +390,22 @@ class StageRounds:
         timeout_s = self.inputs.get_quota_timeout(time_s)
         options = replace(options, retry_timeout_s=timeout_s, last_stage_index=self._last_index)
         self._unchecked_ids.discard(worker_id)
-        finish_check = partial(self._finish_check, worker_id, holder_id, self._check_count)
+        search, table_mask = self._search, self.inputs.canaries.table_mask
+        finish_check = partial(self._finish_check, search, worker_id, holder_id, self._check_count)
         self._check_count += 1
         self._check_times_s[worker_id] = time_s
         # One canary shows that an outage has ended, and more would use up a quota.
         count = 1 if self.breaker.state == "open" or timeout_s else _CANARY_COUNT
-        if self._runs_canaries and (positions := self._search.select_canaries(count)):
-            context.canaries.lease_canaries(holder_id, positions, finish_check, options=options)
+        if self._runs_canaries and (positions := search.select_canaries(count)):
+            context.canaries.lease_canaries(
+                holder_id, positions, table_mask, finish_check, options=options
+            )
         else:
             finish_check({}, time_s)
 
     def _finish_check(
         self,
+        search: CanarySearch,
         worker_id: str,
         holder_id: str,
         check_index: int,
@@ -399,14 +419,14 @@ class StageRounds:
         for position, result in results.items():
             if result != "lost":
                 has_reached = self._has_passed(result) or self._is_refusal(result)
-                self._search.record_result(position, has_reached=has_reached)
+                search.record_result(position, has_reached=has_reached)
         canary_state = self._evaluate_canaries(worker_id, list(results.values()), time_s)
         if canary_state is None and self._has_moved and self.last_failure.may_be_outage:
             # A row that has both passed and failed shows random refusals, as a canary would.
             self.inputs.record_refusals({self.last_failure.error_type})
         has_succeeded = breaker.success_time_s > -math.inf
         has_new_success = has_succeeded and breaker.success_time_s >= self._last_check_s
-        self._is_proven |= has_succeeded and bool(context.canaries.outputs)
+        self._is_proven |= has_succeeded and bool(self.inputs.canaries.outputs)
         # If no canary shows the state of the stage, the calls of other rows do.
         state = canary_state or ("closed" if has_new_success and self._is_proven else None)
         self._resolve_failures(check_index, is_stage_up=state in ("closed", "half_open"))
@@ -527,7 +547,7 @@ class StageRounds:
         age_s = time_s - self.breaker.open_since_s
         # Before the first commit, a few invalid inputs open the circuit for lack of canaries.
         is_working = (
-            not context.canaries.outputs
+            not self.inputs.canaries.outputs
             and time_s < self.breaker.success_time_s + _RECENT_SUCCESS_S
         )
         # The first check may only have met a faulty worker.

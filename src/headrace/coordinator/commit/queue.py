@@ -26,8 +26,10 @@ class CommitQueue:
         outbox: Outbox,
         replacements: ReplacementBuffer,
         list_observations: Callable[[], list[Observation]] = list,
+        table_index: int = 0,
     ) -> None:
         self._list_observations = list_observations
+        self._table_index = table_index
         self._replacements = replacements
         self._run_id = run_id
         self._outbox = outbox
@@ -119,7 +121,7 @@ class CommitQueue:
             commit.upcoming_positions = self._replacements.take_upcoming_positions()
         if commit.bundles or commit.errors or commit.type_check or commit.upcoming_positions:
             commit.is_final = is_final and not self._replacements.held_positions
-            commit.observations = self._list_observations()
+            commit.observations, commit.table_index = self._list_observations(), self._table_index
             self._outbox.add_command(commit)
             self._in_flight, self._queued = commit, Commit(commit.job_id, [], [])
 

@@ -4,7 +4,6 @@ from collections.abc import Iterable
 
 from pyroaring import BitMap
 
-from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry
 from headrace.protocol.messages.rewrite import ReplacementGroup
 from headrace.units import KIB
@@ -21,13 +20,16 @@ MAX_COMMIT_INPUT_COUNT = 1_000_000
 
 
 class ReplacementBuffer:
-    """The accepted outcomes of `groups`. Those of a group are committed when it has them all."""
+    """The accepted outcomes of `groups`. Those of a group are committed when it has them all.
+
+    The caller keeps `outstanding`, the table's positions without an accepted outcome, up to date.
+    """
 
     def __init__(
-        self, groups: list[ReplacementGroup], leases: LeaseTable, *, is_recovered: bool = False
+        self, groups: list[ReplacementGroup], outstanding: BitMap, *, is_recovered: bool = False
     ) -> None:
         self._groups = groups
-        self._leases = leases
+        self._outstanding = outstanding
         self.grouped_positions = _unite_positions(groups)
         self.held_positions = BitMap()
         self._bundles: list[Bundle] = []
@@ -69,7 +71,7 @@ class ReplacementBuffer:
             if len(positions) + len(group.positions) > MAX_COMMIT_INPUT_COUNT:
                 break
             positions |= group.positions
-        return (positions & self._leases.outstanding) | (positions & self.held_positions)
+        return (positions & self._outstanding) | (positions & self.held_positions)
 
     def _select_due(self, elapsed_s: float, is_urgent: bool) -> BitMap:
         held = self.held_positions
@@ -79,7 +81,7 @@ class ReplacementBuffer:
         for group in self._groups:
             if input_count < MAX_COMMIT_INPUT_COUNT and group.positions.intersect(held):
                 input_count += group.positions.intersection_cardinality(held)
-                is_unfinished = group.positions.intersect(self._leases.outstanding)
+                is_unfinished = group.positions.intersect(self._outstanding)
                 (unfinished if is_unfinished else finished).append(group)
         early_bytes = EARLY_REWRITE_BYTES_PER_S * (elapsed_s - self._last_flush_s)
         is_full = input_count >= MAX_COMMIT_INPUT_COUNT
@@ -97,7 +99,7 @@ class ReplacementBuffer:
             for file in bundle.files
         )
         allowance_bytes = self._split_allowance_bytes + MAX_SPLIT_SHARE * _sum_sizes(finished)
-        is_ending = len(self._leases.outstanding) < _MIN_REMAINING_SHARE * len(held)
+        is_ending = len(self._outstanding) < _MIN_REMAINING_SHARE * len(held)
         if split_bytes > (0 if is_ending else allowance_bytes) and not is_full:
             return BitMap()
         self._split_allowance_bytes = allowance_bytes - split_bytes

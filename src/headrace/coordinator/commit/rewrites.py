@@ -7,7 +7,12 @@ from dataclasses import dataclass, field
 from headrace.coordinator.commands import FinishRewrite, Outbox
 from headrace.protocol.messages.control import GrantRewrite, ReportRewrite
 from headrace.protocol.messages.job import WorkerSpec
-from headrace.protocol.messages.rewrite import RewriteFailure, RewriteTask, count_rewrite_slots
+from headrace.protocol.messages.rewrite import (
+    RewriteFailure,
+    RewriteOutcome,
+    RewriteTask,
+    count_rewrite_slots,
+)
 
 # A task fails once this many writer processes have exited while running it.
 MAX_INTERRUPTION_COUNT = 10
@@ -21,6 +26,7 @@ _TIMEOUT_PER_LONGEST_TASK = 4
 @dataclass(slots=True)
 class _Task:
     task: RewriteTask
+    table_index: int
     # The workers that have been given it.
     tried_ids: set[str] = field(default_factory=set)
     interruption_count: int = 0
@@ -65,10 +71,16 @@ class RewriteLeases:
     def pending_count(self) -> int:
         return len(self._tasks)
 
-    def set_tasks(self, tasks: dict[str, RewriteTask]) -> None:
-        """Queue `tasks`, by id, and abandon all earlier ones."""
-        self._tasks = {task_id: _Task(task) for task_id, task in tasks.items()}
-        self._queued_ids = deque(tasks)
+    def count_pending_files(self) -> int:
+        return sum(item.task.is_table_file for item in self._tasks.values())
+
+    def set_tasks(self, tasks: dict[str, RewriteTask], table_index: int = 0) -> None:
+        """Queue `tasks`, by id, and abandon all earlier ones of the table."""
+        self._tasks = {
+            k: task for k, task in self._tasks.items() if task.table_index != table_index
+        }
+        self._queued_ids = deque([*filter(self._tasks.__contains__, self._queued_ids), *tasks])
+        self._tasks |= {task_id: _Task(task, table_index) for task_id, task in tasks.items()}
 
     def add_writer(self, spec: WorkerSpec, time_s: float) -> None:
         # One task more than cores uses the time in which another one waits for the store.
@@ -111,8 +123,10 @@ class RewriteLeases:
             )
         if outcome is not None:
             del self._tasks[task_id]
-            self.finished_count += 1
-            self._outbox.add_command(FinishRewrite(self._job_id, task_id, outcome))
+            self.finished_count += _has_rewritten_file(task.task, outcome)
+            self._outbox.add_command(
+                FinishRewrite(self._job_id, task_id, outcome, task.table_index)
+            )
 
     def handle_tick(self, time_s: float) -> None:
         timeout_s = max(MIN_TASK_TIMEOUT_S, _TIMEOUT_PER_LONGEST_TASK * self._longest_task_s)
@@ -138,7 +152,8 @@ class RewriteLeases:
             self._writers[worker_id].start_times_s[task_id] = time_s
             del self._free_ids[worker_id]
             self._offer_slot(worker_id)
-            self._outbox.send_message(worker_id, GrantRewrite(self._run_id, task_id, task.task))
+            grant = GrantRewrite(self._run_id, task_id, task.task, task.table_index)
+            self._outbox.send_message(worker_id, grant)
         self._queued_ids.extendleft(reversed(deferred_ids))
 
     def _select_writer(self, task_id: str, task: _Task) -> str | None:
@@ -162,3 +177,9 @@ class RewriteLeases:
         if task_id not in writer.expired_ids:
             writer.expired_ids.add(task_id)
             self._queued_ids.appendleft(task_id)
+
+
+def _has_rewritten_file(task: RewriteTask, outcome: RewriteOutcome) -> bool:
+    if isinstance(outcome, RewriteFailure) or not task.is_table_file:
+        return False
+    return outcome.file is None or outcome.file.path not in task.paths

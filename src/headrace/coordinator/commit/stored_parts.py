@@ -1,5 +1,6 @@
-"""The stored parts of the inputs without an outcome, which their leases carry."""
+"""The stored parts of the inputs that one table lacks or replays, which their leases carry."""
 
+import heapq
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -7,8 +8,7 @@ from collections.abc import Iterable
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import CheckOwnership, DeleteParts, Outbox
-from headrace.protocol.messages.control import ReportParts
-from headrace.protocol.messages.outcome import Bundle, ErrorEntry
+from headrace.protocol.messages.control import REPLAY_ROLES, ReportParts
 from headrace.protocol.messages.parts import PartId
 
 _OWNERSHIP_INTERVAL_S = 10.0
@@ -17,8 +17,19 @@ _OWNERSHIP_INTERVAL_S = 10.0
 class PartRegistry:
     """An entry may name a part that is gone, and a part may lack its entry. Both cost only time."""
 
-    def __init__(self, job_id: str, outbox: Outbox) -> None:
+    def __init__(
+        self,
+        job_id: str,
+        table_index: int,
+        outstanding: BitMap,
+        outbox: Outbox,
+        *,
+        is_replaying: bool = False,
+    ) -> None:
+        self._is_replaying = is_replaying
         self._job_id = job_id
+        self._table_index = table_index
+        self._outstanding = outstanding
         self._outbox = outbox
         self._parts: dict[int, set[PartId]] = {}
         # By position: the most units that its parts of one digest have covered.
@@ -28,27 +39,32 @@ class PartRegistry:
         self._positions = BitMap()
         self._next_check_s = -math.inf
 
-    def add_parts(self, parts: Iterable[PartId], outstanding: BitMap) -> None:
-        """The parts of inputs that are not `outstanding` are deleted."""
+    def add_parts(self, parts: Iterable[PartId]) -> None:
+        """The parts of inputs that have an outcome are deleted, except during the job's replay."""
         obsolete_parts = []
         for part in parts:
-            if part.position in outstanding:
+            if self._is_replaying or part.position in self._outstanding:
                 self._parts.setdefault(part.position, set()).add(part)
                 self._positions.add(part.position)
             else:
                 obsolete_parts.append(part)
         self._delete_parts(obsolete_parts)
 
-    def handle_report(self, report: ReportParts, outstanding: BitMap) -> bool:
+    def handle_report(self, report: ReportParts) -> bool:
         """Return whether more of the input is stored than ever before.
 
         That happens finitely often, also if parts vanish or each attempt splits differently.
         """
-        self.add_parts(report.stored_parts, outstanding)
-        parts = self._parts.get(report.position, set())
-        parts.difference_update(report.rejected_parts)
-        self._delete_parts(report.rejected_parts)
-        unit_count = max(map(len, self._list_units(report.position)), default=0)
+        stored_parts, rejected_parts = (
+            [part for part in parts if part.table_index == self._table_index]
+            for parts in (report.stored_parts, report.rejected_parts)
+        )
+        self.add_parts(stored_parts)
+        self._parts.get(report.position, set()).difference_update(rejected_parts)
+        self._delete_parts(rejected_parts)
+        # A replay computes the input once for each role, and each has its own digest.
+        digest_count = 1 if report.position in self._outstanding else len(REPLAY_ROLES)
+        unit_count = sum(heapq.nlargest(digest_count, map(len, self._list_units(report.position))))
         if has_grown := unit_count > self._unit_counts.get(report.position, 0):
             self._unit_counts[report.position] = unit_count
         return has_grown
@@ -67,15 +83,19 @@ class PartRegistry:
         """A job that a deletion has fenced would store parts until its next commit, for hours."""
         if time_s >= self._next_check_s:
             self._next_check_s = time_s + _OWNERSHIP_INTERVAL_S
-            self._outbox.add_command(CheckOwnership(self._job_id))
+            self._outbox.add_command(CheckOwnership(self._job_id, self._table_index))
 
     def find_parts(self, positions: BitMap) -> dict[int, tuple[PartId, ...]]:
         return {key: tuple(sorted(self._parts[key])) for key in positions & self._positions}
 
-    def remove_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> None:
+    def end_replay(self) -> None:
+        if self._is_replaying:
+            self._is_replaying = False
+            self.remove_outcomes(self._positions - self._outstanding)
+
+    def remove_outcomes(self, positions: BitMap) -> None:
         """Delete the parts of the inputs of a commit."""
-        positions = BitMap(entry.position for entry in errors)
-        positions = positions.union(BitMap(), *(b.positions for b in bundles)) & self._positions
+        positions = positions & self._positions
         self._positions -= positions
         for position in positions:
             self._unit_counts.pop(position, None)
@@ -84,7 +104,7 @@ class PartRegistry:
 
     def _delete_parts(self, parts: list[PartId]) -> None:
         if parts:
-            self._outbox.add_command(DeleteParts(self._job_id, parts))
+            self._outbox.add_command(DeleteParts(self._job_id, parts, self._table_index))
 
     def _list_units(self, position: int) -> list[BitMap]:
         """Return the input's stored units, for each way in which it has been split."""

@@ -15,13 +15,16 @@ class TypeConflicts:
     """A check either passes, changes the table's type and reopens the run, or fails the job.
 
     `retype_count` is the number of such changes in this job. After one, the former minority may
-    arrive first, so no check is early.
+    arrive first, so no check is early. With `is_watching`, the manifest may have few of the
+    table's inputs, so only the check, which counts the stored ones, can find a majority.
     """
 
-    def __init__(self, stage: str, *, accepts_all_errors: bool, retype_count: int) -> None:
+    def __init__(
+        self, stage: str, *, accepts_all_errors: bool, retype_count: int, is_watching: bool = False
+    ) -> None:
         self.input_count = 0
         self._stage = stage
-        self._accepts_all_errors = accepts_all_errors
+        self._may_reject_majority = accepts_all_errors or is_watching
         self._retype_count = retype_count
         # By the Delta schema of their rows: the inputs, and the message of their error entries.
         self._groups: dict[str, tuple[BitMap, str]] = {}
@@ -37,7 +40,7 @@ class TypeConflicts:
         if not (self.input_count and (is_complete or (is_majority and is_early))):
             return None
         input_counts = {schema: len(positions) for schema, (positions, _) in self._groups.items()}
-        may_reject = is_complete and (self._accepts_all_errors or not is_majority)
+        may_reject = is_complete and (self._may_reject_majority or not is_majority)
         return TypeCheck(input_counts, may_reject, self._retype_count < MAX_RETYPE_COUNT)
 
     def take_failures(self) -> list[FailedInput]:

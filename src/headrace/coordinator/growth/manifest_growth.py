@@ -1,28 +1,24 @@
 """Appends the results of scans to a run, and decides when their outcomes may be committed."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import ExtendManifest, Outbox
-from headrace.coordinator.commit.progress import JobProgress
-from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.events import ManifestExtension, RunSnapshot
 from headrace.coordinator.growth.scan_leases import MAX_OPEN_S, ScanLeases, ScanReport
 from headrace.coordinator.scheduling.leases import LeaseTable
+from headrace.coordinator.scheduling.pending_tables import unite_positions
 from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.coordinator.table_run import TableRun
 from headrace.protocol.messages.control import ReportScan
 from headrace.protocol.messages.status import JobStatus
 
 
 class ManifestGrowth:
-    """Call `advance` after each event. `leases.is_open` holds until the source is exhausted.
-
-    Args:
-        has_sample: Returns whether the sample of the table's outputs has been selected.
-    """
+    """Call `advance` after each event. `leases.is_open` holds until the source is exhausted."""
 
     def __init__(
         self,
@@ -32,35 +28,29 @@ class ManifestGrowth:
         *,
         leases: LeaseTable,
         scheduler: Scheduler,
-        commits: CommitQueue,
-        progress: JobProgress,
-        has_sample: Callable[[], bool],
+        tables: Iterable[TableRun],
     ) -> None:
         self.scans = ScanLeases(snapshot.run_id, snapshot.scan_tasks, scheduler, outbox)
         self._job_id = job_id
         self._outbox = outbox
         self._leases = leases
         self._scheduler = scheduler
-        self._commits = commits
-        self._progress = progress
-        self._has_sample = has_sample
-        self._defers_sample = snapshot.defers_sample
+        self._tables = list(tables)
         # One `ExtendManifest` is in flight, and the results that arrive meanwhile form the next.
         self._queued_reports: list[ScanReport] = []
         self._reports_in_flight: list[ScanReport] = []
         # The inputs of the objects whose last task has no result.
         self._unconfirmed = BitMap()
-        # Appended inputs that have outdated rows. Each commit of some rewrites their files.
-        self._replaced = BitMap()
+        # By table: appended inputs that have outdated rows. Each commit of some rewrites files.
+        self._replaced = [BitMap() for _ in self._tables]
         self._next_replacement_s = math.inf
         self._is_tick_due = False
         leases.is_open = bool(snapshot.scan_tasks)
         scheduler.has_own_supply = lambda key: leases.is_open and self.scans.can_scan(key)
 
-    @property
-    def is_replacing(self) -> bool:
+    def is_replacing(self, table_index: int) -> bool:
         """Whether the source has changed inputs, of which the manifest may still lack some."""
-        return self._leases.is_open and bool(self._replaced)
+        return self._leases.is_open and bool(self._replaced[table_index])
 
     def handle_report(self, worker_id: str, report: ReportScan) -> None:
         if scan_report := self.scans.handle_report(worker_id, report):
@@ -71,12 +61,13 @@ class ManifestGrowth:
         self.scans.handle_tick(time_s)
         self._is_tick_due = True
 
-    def add_extension(self, extension: ManifestExtension, time_s: float) -> None:
+    def add_extensions(self, extensions: list[ManifestExtension], time_s: float) -> None:
         """Lease the new inputs of each result to the worker that has their bytes."""
-        positions = self._progress.add_extension(extension)
+        groups = list(map(TableRun.add_extension, self._tables, extensions))
+        positions = unite_positions(groups)
         self._leases.add_positions(positions)
         reports, self._reports_in_flight = self._reports_in_flight, []
-        start = extension.start
+        start = extensions[0].start
         for report in reports:
             stop = start + report.result.input_count
             added, start = positions & BitMap(range(start, stop)), stop
@@ -87,32 +78,41 @@ class ManifestGrowth:
             if added and report.holder_id and self._scheduler.is_supplied(report.holder_id):
                 self._scheduler.grant_lease(report.holder_id, added)
             self.scans.finish_report(report)
-        if replaced := extension.stale_outputs & positions:
-            self._replaced |= replaced
-            self._next_replacement_s = min(self._next_replacement_s, time_s + MAX_OPEN_S)
-        self._commits.withhold_positions(self._unconfirmed | self._replaced)
+        for replaced, extension, group in zip(self._replaced, extensions, groups, strict=True):
+            if added := extension.stale_outputs & group:
+                replaced |= added
+                self._next_replacement_s = min(self._next_replacement_s, time_s + MAX_OPEN_S)
+        self._withhold_outcomes(includes_replaced=True)
 
     def advance(self, time_s: float, *, is_stopping: bool) -> None:
         if self._leases.is_open and not is_stopping:
             self._advance_scans(time_s)
         is_due = is_stopping or self._leases.is_complete or time_s >= self._next_replacement_s
-        if self._replaced and is_due:
+        if is_due and any(self._replaced):
             self._next_replacement_s = time_s + MAX_OPEN_S
-            self._commits.withhold_positions(self._unconfirmed.copy())
+            self._withhold_outcomes(includes_replaced=False)
             if not (is_stopping or self._leases.is_complete):
-                self._commits.withhold_positions(self._unconfirmed | self._replaced)
+                self._withhold_outcomes(includes_replaced=True)
 
     def fill_status(self, status: JobStatus) -> JobStatus:
         if not self._leases.is_open:
             return status
-        return replace(status, unscanned_count=self.scans.pending_count, eta_s=None)
+        count = self.scans.pending_count
+        scanned_count = self.scans.object_count - count
+        return replace(status, unscanned_count=count, scanned_count=scanned_count, eta_s=None)
+
+    def _withhold_outcomes(self, *, includes_replaced: bool) -> None:
+        for table, replaced in zip(self._tables, self._replaced, strict=True):
+            withheld = self._unconfirmed | (replaced if includes_replaced else BitMap())
+            table.commits.withhold_positions(withheld)
 
     def _awaits_sample(self) -> bool:
-        return self._defers_sample and not self._has_sample()
+        return any(table.awaits_sample for table in self._tables)
 
     def _advance_scans(self, time_s: float) -> None:
         scans = self.scans
-        if self._progress.allowed_count == 0 and not self._awaits_sample():
+        allowed_count = max(table.progress.allowed_count for table in self._tables)
+        if allowed_count == 0 and not self._awaits_sample():
             scans.unstarted_tasks.clear()
         if self._queued_reports and not self._reports_in_flight:
             self._reports_in_flight, self._queued_reports = self._queued_reports, []
@@ -122,7 +122,7 @@ class ManifestGrowth:
             self._leases.is_open = False
             return
         # `limit` selects the first inputs, and a replay prefers the first objects.
-        is_ordered = self._progress.allowed_count < math.inf or self._awaits_sample()
+        is_ordered = allowed_count < math.inf or self._awaits_sample()
         max_open_count = int(not self._reports_in_flight) if is_ordered else math.inf
         needs_inputs = not self._leases.available or self._awaits_sample()
         scans.grant_leases(time_s, needs_inputs=needs_inputs, max_open_count=max_open_count)

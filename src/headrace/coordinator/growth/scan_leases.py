@@ -89,6 +89,7 @@ class ScanLeases:
     ) -> None:
         self.fault = ""
         self.unstarted_tasks = deque(tasks)
+        self.object_count = len(self.unstarted_tasks)
         self._run_id = run_id
         self._scheduler = scheduler
         self._outbox = outbox

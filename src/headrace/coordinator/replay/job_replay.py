@@ -3,9 +3,9 @@
 import math
 
 from headrace.coordinator.commands import ApplyVerdict
-from headrace.coordinator.commit.progress import JobProgress
+from headrace.coordinator.commit.progress import TableProgress
 from headrace.coordinator.events import RunSnapshot
-from headrace.coordinator.logs import redact_and_truncate
+from headrace.coordinator.logs import name_table, redact_and_truncate
 from headrace.coordinator.replay.samples import Sample
 from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
 from headrace.coordinator.scheduling.jobs import Job
@@ -37,24 +37,35 @@ _NOT_ADOPTED = (
 )
 _LOST_SAMPLE = (
     "the committed inputs that the job compares with the table have lost their worker or executor "
-    f"{_MAX_LOSS_COUNT} times, and nothing was committed. Run the job again, or pass "
-    'on_change="keep" (--on-change keep) if the pipeline and its models are unchanged'
+    f"{_MAX_LOSS_COUNT} times without storing a part, and nothing was committed. Run the job "
+    'again, or pass on_change="keep" (--on-change keep) if the pipeline and its models are '
+    "unchanged"
 )
 
 
 def needs_replay(
-    spec: JobSpec, snapshot: RunSnapshot, *, has_rows: bool = False, has_stored_inputs: bool = False
+    spec: JobSpec,
+    table_index: int,
+    snapshot: RunSnapshot,
+    *,
+    has_rows: bool = False,
+    has_stored_inputs: bool = False,
 ) -> bool:
-    """A job that has committed an output has passed its replay before a restart."""
+    """A job that has committed an output has passed its replay before a restart.
+
+    A table without work gets no row, so its branch runs only if `on_change` asks for a comparison.
+    """
+    on_change = spec.tables[table_index].on_change
     if snapshot.has_unaccepted_pipeline:
         return True
     # If no input of the table's outputs is known, the replay only reports that.
     has_outputs = snapshot.outputs or has_stored_inputs or (has_rows and not snapshot.changed_count)
-    if spec.on_change == "keep" or snapshot.committed_count or not has_outputs:
+    if on_change == "keep" or snapshot.committed_count or not has_outputs:
         return False
-    if spec.on_change == "reprocess" or snapshot.has_outdated_fingerprint:
+    # The first output upgrades a fingerprint too, so a job for other tables need not.
+    if on_change == "reprocess" or (snapshot.has_outdated_fingerprint and len(spec.tables) == 1):
         return True
-    return bool(snapshot.scan_tasks or JobProgress(spec, snapshot, 0.0).initial_positions)
+    return bool(spec.watch_s or snapshot.scan_tasks or TableProgress(spec, snapshot).remaining)
 
 
 class JobReplay:
@@ -86,7 +97,7 @@ class JobReplay:
         self._is_strict = snapshot.has_unaccepted_pipeline
         # A job without inputs has no output with which the table would adopt its fingerprint.
         self._is_adopting = snapshot.has_outdated_fingerprint and not (
-            input_count or snapshot.scan_tasks
+            input_count or snapshot.scan_tasks or job.get_spec().watch_s
         )
         # The differences of the `ApplyVerdict` that was issued, if one was.
         self._differences: tuple[str, ...] | None = None
@@ -95,9 +106,21 @@ class JobReplay:
     def has_verdict(self) -> bool:
         return not self.is_running or self._differences is not None or bool(self.fault)
 
+    @property
+    def is_invalidating(self) -> bool:
+        """Whether an `ApplyVerdict` with differences is in flight."""
+        return bool(self._differences) and not self.has_invalidated_table
+
     def record_bundle(self, bundle: Bundle, time_s: float) -> None:
         """Only rows show that all stages work, but outputs without rows can fill the workers."""
         self._last_run_s = min(self._last_run_s, time_s + (0.0 if bundle.files else ROW_TIMEOUT_S))
+
+    def record_progress(self, position: int, time_s: float) -> None:
+        """Take an input of which more parts are stored than ever before."""
+        if self.is_running and self.sample and position in self.sample.positions:
+            self._loss_count = 0
+            self.sample.loss_counts.pop(position, None)
+            self._trials.record_progress(time_s)
 
     def advance(self, *, is_complete: bool) -> None:
         """`is_complete` says whether all of the job's own inputs have an outcome."""
@@ -115,10 +138,8 @@ class JobReplay:
             self._handle_verdict(verdict)
 
     def reject_pipeline(self, verdict: Verdict) -> None:
-        """Apply the job's `on_change` to the differences of `verdict`."""
-        is_required = self._is_strict or (
-            self._job.spec and self._job.spec.on_change == "reprocess"
-        )
+        """Apply the table's `on_change` to the differences of `verdict`."""
+        is_required = self._is_strict or self._context.record.on_change == "reprocess"
         if self._is_adopting and not is_required:  # The job commits no row, so it need not fail.
             cause = verdict.failure.format_error() if verdict.failure else verdict.differences[0]
             self._finish_with_notice(redact_and_truncate(_NOT_ADOPTED.format(cause)))
@@ -136,21 +157,25 @@ class JobReplay:
             text = (
                 "accepted the changed pipeline" if self._is_strict else "upgraded the fingerprint"
             )
-            self._job.history.record_event("replay", f"{text} by replay")
+            self._record_event(f"{text} by replay")
             self.is_running = False
             return
         text = f"processing all inputs again, because {self._differences[0]}"
-        self._job.history.record_event("replay", text)
+        self._record_event(text)
         self.has_invalidated_table = True
 
     def _apply_verdict(self, differences: tuple[str, ...]) -> None:
         self._differences = differences
-        observations = self._context.agreement.list_observations()
-        self._context.outbox.add_command(ApplyVerdict(self._job.job_id, differences, observations))
+        context = self._context
+        observations = context.record.list_observations()
+        command = ApplyVerdict(context.job_id, differences, observations, context.table_index)
+        context.outbox.add_command(command)
 
     def _start_trial(self, sample: Sample) -> None:
         context, job = self._context, self._job
         if route := context.routes.plan_admitted_route(self._trials.start_count):
+            has_parts = any(stage.is_splittable for stage in context.hosts.membership.stages)
+            sample.may_resume = has_parts and (job.is_recovered or self._trials.start_count > 0)
             positions = sample.list_safe_positions() or sample.positions
             trial = Trial(
                 context=context,
@@ -193,4 +218,8 @@ class JobReplay:
 
     def _finish_with_notice(self, notice: str) -> None:
         self.is_running, self.notice = False, notice
-        self._job.history.record_event("replay", self.notice)
+        self._record_event(notice)
+
+    def _record_event(self, text: str) -> None:
+        text = name_table(self._job.get_spec(), self._context.table_index, text)
+        self._job.history.record_event("replay", text)

@@ -12,11 +12,13 @@ Route = dict[int, str]
 
 
 class RoutePlanner:
-    def __init__(self, hosts: StageHosts, scheduler: Scheduler) -> None:
+    """`indexes` are the stages before one table."""
+
+    def __init__(self, hosts: StageHosts, scheduler: Scheduler, table_index: int) -> None:
         self._hosts = hosts
         self._membership = hosts.membership
         self._scheduler = scheduler
-        self.indexes = range(max(1, len(hosts.membership.stages) - 1))
+        self.indexes = hosts.membership.tree.get_path(table_index)[:-1] or (0,)
 
     def plan_route(self, main_id: str, variant: int, *, may_use_candidates: bool) -> Route | None:
         """Return a route on which `main_id` runs each stage that it can, or None if there is none.

@@ -5,6 +5,8 @@ from collections import Counter, deque
 from dataclasses import dataclass, field
 from itertools import islice
 
+from pyroaring import BitMap
+
 from headrace.coordinator.events import FieldPath
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
 
@@ -29,9 +31,15 @@ class Sample:
     random_paths: set[FieldPath] = field(default_factory=set)
     loss_counts: Counter[int] = field(default_factory=Counter)
     has_matched: bool = False
+    # A whole replay may resume from the parts that another trial's workers have stored.
+    may_resume: bool = False
 
     def list_safe_positions(self) -> list[int]:
         return [key for key in self.positions if self.loss_counts[key] < _MAX_LOSS_COUNT]
+
+    def remove_inputs(self, positions: BitMap) -> None:
+        """A running trial keeps its inputs, so their files and row counts stay."""
+        self.positions = [key for key in self.positions if key not in positions]
 
 
 class RecentOutputs:
@@ -46,6 +54,8 @@ class RecentOutputs:
         self._bundles: deque[Bundle] = deque(maxlen=_RECENT_BUNDLE_COUNT)
         self._random_paths: set[FieldPath] = set()
         self._loss_counts: Counter[int] = Counter()
+        # The inputs that have changed since their commit.
+        self._outdated = BitMap()
 
     def record_commit(self, bundles: list[Bundle]) -> None:
         for bundle in bundles:
@@ -53,12 +63,16 @@ class RecentOutputs:
                 self._bundles.append(bundle)
                 self.commit_count += 1
 
+    def remove_inputs(self, positions: BitMap) -> None:
+        self._outdated |= positions
+
     def select_sample(self) -> Sample:
         """Return the latest outputs that have the fewest rows, but some."""
         outputs: list[tuple[int, int, Bundle]] = []
         for bundle in reversed(self._bundles):
             row_counts = map(sum, zip(*bundle.row_counts, strict=True))
             pairs = (item for item in zip(row_counts, bundle.positions, strict=True) if item[0])
+            pairs = (item for item in pairs if item[1] not in self._outdated)
             outputs += [(count, key, bundle) for count, key in islice(pairs, _MAX_SEARCHED_COUNT)]
         outputs = heapq.nsmallest(_SAMPLE_COUNT, outputs, key=lambda item: item[0])
         row_counts_by_position = {position: row_count for row_count, position, _ in outputs}

@@ -12,16 +12,17 @@ from typing import Literal, NamedTuple, TypeVar
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.agreement import Agreement
 from headrace.coordinator.attribution.canaries import CanaryLeases
 from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.commands import CompareOutputs, Outbox
 from headrace.coordinator.events import Differences, FieldPath, OutputsCompared
+from headrace.coordinator.observation_records import ObservationRecord
 from headrace.coordinator.replay.routes import Route, RoutePlanner
 from headrace.coordinator.replay.samples import Sample
 from headrace.protocol.messages.control import CanaryResult, CanaryRole
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
-from headrace.protocol.messages.outcome import OutputFiles
+from headrace.protocol.messages.outcome import ROW_COUNT_PATH, OutputFiles
+from headrace.protocol.messages.parts import INITIAL_PART_ROWS
 
 T = TypeVar("T")
 # A procedure that yields whenever it has to wait for an event.
@@ -43,6 +44,8 @@ class Verdict(NamedTuple):
     has_control: bool = False
     # Why inputs were skipped, or why different ones could not run again.
     failure: Failure | None = None
+    # For a difference in a job with `watch_s`: the inputs of the trial.
+    positions: tuple[int, ...] = ()
 
 
 class _TrialLostError(Exception):
@@ -51,25 +54,29 @@ class _TrialLostError(Exception):
 
 @dataclass
 class TrialContext:
-    """What all trials of a run share."""
+    """What all trials of one table of a run share."""
 
     job_id: str
+    table_index: int
     # Later positions are inputs that the manifest lacks.
     input_count: int
     hosts: StageHosts
     routes: RoutePlanner
     canaries: CanaryLeases
     outbox: Outbox
-    agreement: Agreement
+    record: ObservationRecord
+    # All tables draw from it.
+    ids: "itertools.count[int]"
     time_s: float = 0.0
-    ids: "itertools.count[int]" = field(default_factory=itertools.count)
     comparison_handlers: dict[int, Callable[[Differences | None], None]] = field(
         default_factory=dict
     )
+    # `SourceWatch.query_changes`, if the job has `watch_s`.
+    query_changes: Callable[[BitMap, Callable[[bool], None]], None] | None = None
 
     def is_replayable(self, position: int) -> bool:
         """A volatile file that has changed may no longer describe the inputs of earlier jobs."""
-        return position < self.input_count or not self.agreement.has_volatile_change
+        return position < self.input_count or not self.record.has_volatile_change
 
     def handle_comparison(self, event: OutputsCompared) -> None:
         self.comparison_handlers.pop(event.request_id)(event.differences)
@@ -102,7 +109,7 @@ class Trial:
         self._failure: Failure | None = None
         # Only the failure of a fetch is certain not to come from the user's code.
         self._has_stage_failed = False
-        self._steps = self._run_trial()
+        self._steps = self._run_confirmed_trial()
 
     def advance(self) -> Verdict | None:
         try:
@@ -114,6 +121,23 @@ class Trial:
         except _TrialLostError:
             return Verdict("lost", self.route)
         return None
+
+    def _run_confirmed_trial(self) -> _Steps[Verdict]:
+        """With `watch_s`, a difference counts only if a later poll finds its inputs unchanged."""
+        verdict, answers = (yield from self._run_trial()), []
+
+        def handle_answer(has_changed: bool) -> None:
+            answers.append(has_changed)
+            self.request_advance()
+
+        if verdict.kind != "different" or not self.context.query_changes:
+            return verdict
+        self.context.query_changes(BitMap(self.positions), handle_answer)
+        while not answers:
+            yield
+        if answers[0]:
+            raise _TrialLostError
+        return verdict._replace(positions=tuple(self.positions))
 
     def _run_trial(self) -> _Steps[Verdict]:
         first, rest = self.positions[: self.first_count], self.positions[self.first_count :]
@@ -144,12 +168,23 @@ class Trial:
     def _find_random_fields(
         self, outputs: _Outputs, differences: Differences, failed_control: Route | None
     ) -> _Steps[Verdict]:
-        """A field is random if it varies on the route itself: per call, or else per process."""
+        """A field is random if it varies on the route itself: per call, or else per process.
+
+        A resumed replay can have the stored parts of other workers. It then repeats only the first
+        rows of each input, which use no part.
+        """
         roles: list[CanaryRole] = ["repeated_replay", "fresh_replay"]
+        reference, row_count = outputs, None
+        if self.sample.may_resume and not self.max_row_count:
+            row_count = INITIAL_PART_ROWS
+            reference = yield from self._repeat_inputs(self.route, outputs, "replay", (), row_count)
         for role in roles:
-            if not (repeated := (yield from self._repeat_inputs(self.route, outputs, role))):
+            repeated = reference and (
+                yield from self._repeat_inputs(self.route, outputs, role, None, row_count)
+            )
+            if not repeated:
                 return self._build_verdict(differences)._replace(failure=self._failure)
-            varying = yield from self._compare_outputs(outputs, repeated)
+            varying = yield from self._compare_outputs(reference, repeated)
             if len(repeated) < len(outputs):
                 outputs = {position: outputs[position] for position in repeated}
                 differences = yield from self._compare_outputs(None, outputs)
@@ -158,7 +193,22 @@ class Trial:
             self.sample.random_paths.update(varying)
             if self._is_explained(differences):
                 return Verdict("equal", self.route)
+        if row_count and self.sample.random_paths:
+            return (yield from self._compare_row_counts(outputs, differences))
         return self._build_verdict(differences)
+
+    def _compare_row_counts(self, outputs: _Outputs, differences: Differences) -> _Steps[Verdict]:
+        """Only whole repetitions show whether the number of rows is random too."""
+        if not self._is_explained(differences, [ROW_COUNT_PATH]):
+            return self._build_verdict(differences)
+        repeated = yield from self._repeat_inputs(self.route, outputs, "repeated_replay")
+        fresh = repeated and (yield from self._repeat_inputs(self.route, repeated, "fresh_replay"))
+        if not fresh:
+            return self._build_verdict(differences)._replace(failure=self._failure)
+        if ROW_COUNT_PATH not in (yield from self._compare_outputs(repeated, fresh)):
+            return self._build_verdict(differences)
+        self.sample.random_paths.add(ROW_COUNT_PATH)
+        return Verdict("equal", self.route)
 
     def _arbitrate(
         self, outputs: _Outputs, differences: Differences, control: Route, control_outputs: _Outputs
@@ -207,6 +257,7 @@ class Trial:
         positions: Iterable[int],
         role: CanaryRole,
         renewed_ids: Iterable[str] | None = None,
+        row_count: int | None = None,
     ) -> _Steps[_Outputs]:
         """These inputs have just succeeded, so if all of them fail, that is probably transient."""
         context = self.context
@@ -217,7 +268,7 @@ class Trial:
             renewed_ids = route.values()
         while True:
             retry_s = context.time_s + _RETRY_INTERVAL_S
-            outputs = yield from self._run_inputs(route, positions, role, renewed_ids)
+            outputs = yield from self._run_inputs(route, positions, role, renewed_ids, row_count)
             if outputs or retry_s > deadline_s:
                 return outputs
             renewed_ids = ()
@@ -230,8 +281,9 @@ class Trial:
         positions: Iterable[int],
         role: CanaryRole,
         renewed_ids: Iterable[str] = (),
+        row_count: int | None = None,
     ) -> _Steps[_Outputs]:
-        """Return the outputs of those of `positions` that succeed."""
+        """Return the outputs of those of `positions` that succeed, or their first `row_count`."""
         context, reports = self.context, []
         if not (positions := list(filter(context.is_replayable, positions))):
             return {}
@@ -244,11 +296,13 @@ class Trial:
 
         options = replace(
             context.hosts.build_options(route),
-            max_row_count=self.max_row_count,
+            max_row_count=row_count or self.max_row_count,
             renewed_worker_ids=tuple(sorted(set(renewed_ids))),
             renewal_id=next(context.ids),
         )
-        context.canaries.lease_canaries(route[0], BitMap(positions), handle_results, role, options)
+        context.canaries.lease_canaries(
+            route[0], BitMap(positions), 1 << context.table_index, handle_results, role, options
+        )
         while not reports and context.routes.is_usable(route):
             yield
         self.progress_s = context.time_s
@@ -286,7 +340,13 @@ class Trial:
         context.comparison_handlers[request_id] = handle_differences
         is_check = self.max_row_count is not None
         command = CompareOutputs(
-            context.job_id, request_id, old_files, new, is_check, self.is_strict
+            context.job_id,
+            request_id,
+            old_files,
+            new,
+            is_check,
+            self.is_strict,
+            context.table_index,
         )
         context.outbox.add_command(command)
         while not results:
@@ -324,6 +384,10 @@ class TrialGroup:
         if all(other.route != trial.route for other in self._trials):
             self._delay_s = _COPY_DELAY_S * _COPY_DELAY_FACTOR ** len(self._trials)
             self._trials.append(trial)
+
+    def record_progress(self, time_s: float) -> None:
+        for trial in self._trials:
+            trial.progress_s = time_s
 
     def advance(self) -> Verdict | None:
         """Return the verdict that ends all trials. It is "lost" only if no other trial runs."""

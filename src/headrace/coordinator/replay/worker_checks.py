@@ -1,13 +1,15 @@
-"""Admits a worker to a run once it has computed the first rows of a few committed inputs.
+"""Checks that a candidate computes the first rows of a few inputs that one table has.
 
-Until then it is a candidate: it gets no lease and no rows of other inputs, so nothing that it
-computes can be committed. See journal/worker-check.md.
+See journal/worker-check.md.
 """
 
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
+
+from pyroaring import BitMap
 
 from headrace.coordinator.agreement import VOTE_TIMEOUT_S
 from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
@@ -20,7 +22,6 @@ from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, V
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.coordinator.scheduling.jobs import Job
-from headrace.protocol.messages.control import Admission
 from headrace.protocol.messages.job import WorkerSpec
 
 # About one batch: a check starts with inputs that have this many rows, but with few inputs.
@@ -29,6 +30,7 @@ CHECKED_ROW_COUNT, _MAX_FIRST_GROUP_COUNT = 16, 4
 _SECOND_GROUP_S = 3.0
 # The storage reads the rows of a sample once for all workers, so a sample is kept this long.
 _SAMPLE_AGE_S = 600.0
+_EMPTY_SAMPLE_AGE_S = 1.0
 # The delay before another trial doubles each time, from the first two of these.
 _LOSS_DELAY_S, _DIFFERENCE_DELAY_S, _MAX_LOSS_DELAY_S = 0.25, 15.0, 8.0
 # Once most candidates differ before the job's first commit, the others get this long to match.
@@ -48,6 +50,7 @@ _REMEDY = (
 class _Candidate:
     spec: WorkerSpec
     trials: TrialGroup
+    # That of its latest trial, unless one of those inputs has changed since the trial started.
     sample: Sample | None = None
     next_trial_s: float = -math.inf
     loss_count: int = 0
@@ -64,19 +67,28 @@ class _Candidate:
     awaits_commit: bool = False
 
 
+class CheckResult(NamedTuple):
+    # The stages that were omitted, because the worker had no share of their calls.
+    unchecked_indexes: frozenset[int] = frozenset()
+    # The worker computes values for the table, but nothing could be compared.
+    is_unchecked: bool = False
+
+
 class WorkerChecks:
     """Call `advance` after each event.
 
     Args:
-        admit_worker: Called when a candidate may take part in the run.
+        finish_check: Called when the table no longer keeps a candidate from the run.
         exclude_worker: Called with a candidate that differs, its fault and the time.
 
     Attributes:
-        is_awaited: A stage has candidates, but no admitted worker.
+        is_commit_blocked: The caller sets it while the run is paused, so that no commit will come.
         notice: Set once a worker was admitted without a comparison, although the table has rows.
         fault: Set if all workers of a stage differ. The job must fail with this message.
         missing_voter_counts: By stage index, while the job borrows workers because its own differ:
             how many more must join it.
+        differing_ids: The workers that have differed while the job waited for a replacement. They
+            remain after a move to another job, until they pass or an input changes.
     """
 
     def __init__(
@@ -87,18 +99,19 @@ class WorkerChecks:
         replay: JobReplay,
         snapshot: RunSnapshot,
         *,
-        admit_worker: Callable[[str, Admission], None],
+        finish_check: Callable[[str, CheckResult], None],
         exclude_worker: Callable[[WorkerSpec, str, float], None],
     ) -> None:
         self.notice = self.fault = ""
-        self.is_awaited = False
+        self.is_commit_blocked = False
         self.missing_voter_counts: dict[int, int] = {}
+        self.differing_ids: set[str] = set()
         self.recent_outputs = RecentOutputs()
         self._job = job
         self._context = context
         self._limits = limits
         self._replay = replay
-        self._admit_worker = admit_worker
+        self._report_result = finish_check
         self._exclude_worker = exclude_worker
         self._membership = context.hosts.membership
         self._has_table_sample = snapshot.needs_replay or snapshot.needs_sample
@@ -108,44 +121,52 @@ class WorkerChecks:
         self._due_ids: set[str] = set()
         # By the id of an excluded worker: its difference. It must match before it is admitted.
         self._excluding_verdicts: dict[str, Verdict] = {}
-        # By the id of an admitted worker: its `Admission.unchecked_indexes`, if it has any.
-        self._unchecked_indexes: dict[str, frozenset[int]] = {}
+        # The workers that were excluded and have not passed since, also if their inputs changed.
+        self._excluded_ids: set[str] = set()
         self._is_tick_due = False
         self._majority_start_s = math.inf
         self._borrow_deadline_s = -math.inf
         # By stage index: when the members that have had no share of the stage lose their votes.
         self._share_deadlines_s: dict[int, float] = {}
 
-    def add_worker(self, spec: WorkerSpec, admission: Admission | None) -> Admission:
-        """Return the state of a worker that joins. `admission` is that which it has reported."""
+    def add_worker(self, spec: WorkerSpec, *, is_candidate: bool) -> CheckResult | None:
+        """Start a check, or return its result if nothing can be compared.
+
+        `is_candidate` says that the worker reports an unfinished check of an earlier coordinator.
+        """
         worker_id = spec.worker_id
-        if admission and admission.is_admitted:
-            self._record_admission(worker_id, admission)
-            return admission
         has_outputs = self._has_table_sample or self.recent_outputs.commit_count
-        if admission is None and not self._list_user_indexes(spec):
-            return Admission()
-        if admission is None and not has_outputs:
-            self._job.history.record_unchecked_worker()
-            return Admission()
+        indexes = self._list_user_indexes(spec)
+        if not (is_candidate or (indexes and has_outputs)):
+            return CheckResult(is_unchecked=bool(indexes))
         verdict = self._excluding_verdicts.pop(worker_id, None)
         self._candidates[worker_id] = _Candidate(spec, TrialGroup(self._context), verdict=verdict)
-        self._membership.candidate_ids.add(worker_id)
         self._due_ids.add(worker_id)
-        return Admission(is_admitted=False)
+        return None
 
     def remove_worker(self, worker_id: str) -> None:
         self._candidates.pop(worker_id, None)
-        self._membership.candidate_ids.discard(worker_id)
-        self._unchecked_indexes.pop(worker_id, None)
 
-    def has_unchecked_share(self, worker_id: str) -> bool:
-        """Return whether an admitted worker may now run a stage that its check has omitted."""
-        indexes = self._unchecked_indexes.get(worker_id, ())
-        return any(self._limits.has_share(worker_id, index) for index in indexes)
+    def remove_inputs(self, positions: BitMap) -> None:
+        """Compare no worker with the stored rows of inputs that have changed."""
+        for candidate in self._candidates.values():
+            if candidate.sample and any(key in positions for key in candidate.sample.positions):
+                candidate.verdict, candidate.sample, candidate.next_trial_s = None, None, -math.inf
+        for worker_id, verdict in list(self._excluding_verdicts.items()):
+            if any(key in positions for key in verdict.positions):
+                del self._excluding_verdicts[worker_id]
+                self._job.exclusions.revoke_exclusion(worker_id)
+        self.differing_ids.clear()
+        self.recent_outputs.remove_inputs(positions)
+        self._sample_expiry_s = -math.inf
+        if self._replay.sample:
+            self._replay.sample.remove_inputs(positions)
 
-    def list_partly_checked_workers(self) -> list[str]:
-        return list(self._unchecked_indexes)
+    def waive_checks(self) -> None:
+        """Pass all candidates, because the table accepts no further row."""
+        self.missing_voter_counts = {}
+        for candidate in list(self._candidates.values()):
+            self._finish_check(candidate, CheckResult())
 
     def get_fault(self, worker_id: str) -> str | None:
         candidate = self._candidates.get(worker_id)
@@ -173,17 +194,9 @@ class WorkerChecks:
             for worker_id in worker_ids:
                 if candidate := self._candidates.get(worker_id):
                     self._advance_candidate(candidate, unserved_count)
-        if self._is_tick_due or self.is_awaited:
-            self.is_awaited = bool(self._candidates) and any(
-                map(self._has_candidate, self._context.routes.list_unserved_indexes())
-            )
         if self._is_tick_due:
             self._is_tick_due = False
             self._apply_majority()
-
-    def _has_candidate(self, stage_index: int) -> bool:
-        worker_ids = self._membership.workers_by_stage[stage_index].keys()
-        return not worker_ids.isdisjoint(self._candidates)
 
     def _apply_majority(self) -> None:
         """Decide about the job if no admitted worker remains, and most of the cluster differs."""
@@ -206,7 +219,9 @@ class WorkerChecks:
         ):
             if len(verdicts) == len(candidates) or elapsed_s >= _MINORITY_TIMEOUT_S:
                 self._replay.reject_pipeline(verdicts[0])
-        elif elapsed_s >= RETURN_TIMEOUT_S:
+        elif elapsed_s < RETURN_TIMEOUT_S:
+            self.differing_ids.update(item.spec.worker_id for item in candidates if item.verdict)
+        else:
             self.fault = (
                 f"no worker has matched the table for {RETURN_TIMEOUT_S:g} s. On worker "
                 f"{next(item.spec.worker_id for item in candidates if item.verdict)}, "
@@ -247,10 +262,12 @@ class WorkerChecks:
         return [item for key, item in candidates if any(key in ids for ids in workers)]
 
     def _list_user_indexes(self, spec: WorkerSpec) -> list[int]:
-        """Return the worker's stages that compute values."""
-        stages = enumerate(self._membership.stages)
+        """Return the worker's stages that compute values for the table."""
+        stages = ((i, self._membership.stages[i]) for i in self._context.routes.indexes)
         return [
-            i for i, item in stages if item.kind not in ("fetch", "write") and spec.can_run(item)
+            index
+            for index, stage in stages
+            if not (stage.kind in ("fetch", "write") or stage.is_implicit) and spec.can_run(stage)
         ]
 
     def _advance_candidate(self, candidate: _Candidate, unserved_count: int) -> None:
@@ -264,7 +281,9 @@ class WorkerChecks:
         if candidate.verdict and unserved_count < candidate.unserved_count:
             return True  # An admitted worker can now help or arbitrate.
         if candidate.awaits_commit and (
-            unserved_count or self.recent_outputs.commit_count != candidate.failed_commit_count
+            self.is_commit_blocked
+            or unserved_count
+            or self.recent_outputs.commit_count != candidate.failed_commit_count
         ):
             candidate.awaits_commit, candidate.next_trial_s = False, -math.inf
         return self._context.time_s >= candidate.next_trial_s
@@ -274,15 +293,15 @@ class WorkerChecks:
         indexes = self._list_user_indexes(candidate.spec)
         if (sample := self._select_sample()) is None:
             return
+        if indexes and not sample.row_counts and self._must_match(candidate):
+            return
         if not (sample.row_counts and indexes):
-            if indexes:
-                self._job.history.record_unchecked_worker()
-            self._finish_check(candidate, Admission())
+            self._finish_check(candidate, CheckResult(is_unchecked=bool(indexes)))
             return
         if any(self._limits.awaits_share(worker_id, index) for index in indexes):
             return
         if not any(self._limits.has_share(worker_id, index) for index in indexes):
-            self._finish_check(candidate, Admission(unchecked_indexes=frozenset(indexes)))
+            self._finish_check(candidate, CheckResult(frozenset(indexes)))
             return
         if not (positions := [k for k in sample.list_safe_positions() if k in sample.row_counts]):
             self._sample_expiry_s = context.time_s
@@ -312,6 +331,11 @@ class WorkerChecks:
             candidate.sample = sample
             candidate.trials.add_trial(trial)
 
+    def _must_match(self, candidate: _Candidate) -> bool:
+        """After an exclusion, a worker awaits rows to compare while others can compute some."""
+        was_excluded = candidate.spec.worker_id in self._excluded_ids
+        return was_excluded and not self._context.routes.list_unserved_indexes()
+
     def _mark_due(self, worker_id: str) -> None:
         self._due_ids.add(worker_id)
 
@@ -321,7 +345,8 @@ class WorkerChecks:
             return self._replay.sample if self._has_table_sample else Sample([], {})
         if self._context.time_s >= self._sample_expiry_s:
             self._recent_sample = self.recent_outputs.select_sample()
-            self._sample_expiry_s = self._context.time_s + _SAMPLE_AGE_S
+            age_s = _SAMPLE_AGE_S if self._recent_sample.positions else _EMPTY_SAMPLE_AGE_S
+            self._sample_expiry_s = self._context.time_s + age_s
         return self._recent_sample
 
     def _handle_verdict(self, candidate: _Candidate, verdict: Verdict) -> None:
@@ -331,7 +356,7 @@ class WorkerChecks:
             self._accept_route(candidate, verdict.route)
             return
         self._sample_expiry_s = time_s
-        if verdict.kind == "lost":
+        if verdict.kind == "lost" or candidate.sample is None:
             delay_s = min(_LOSS_DELAY_S * 2**candidate.loss_count, _MAX_LOSS_DELAY_S)
             candidate.next_trial_s = time_s + delay_s
             candidate.loss_count += delay_s < _MAX_LOSS_DELAY_S
@@ -359,7 +384,7 @@ class WorkerChecks:
             if not any(
                 limits.has_share(worker_id, i) or limits.awaits_share(worker_id, i) for i in indexes
             ):
-                self._finish_check(member, Admission(unchecked_indexes=frozenset(indexes)))
+                self._finish_check(member, CheckResult(frozenset(indexes)))
 
     def _record_difference(self, candidate: _Candidate, verdict: Verdict) -> None:
         worker_id, time_s = candidate.spec.worker_id, self._context.time_s
@@ -367,6 +392,7 @@ class WorkerChecks:
         other_ids = set(verdict.route.values()) - admitted_ids - {worker_id}
         if verdict.has_control and not other_ids:
             self._excluding_verdicts[worker_id] = verdict
+            self._excluded_ids.add(worker_id)
             self._exclude_worker(candidate.spec, _describe_verdict(verdict), time_s)
             return
         # Before the job's replay has ended, the cause is more likely the pipeline.
@@ -382,24 +408,19 @@ class WorkerChecks:
             self._limits.avoid_worker(worker_id, index, time_s + RETURN_TIMEOUT_S)
 
     def _skip_check(self, candidate: _Candidate, reason: str) -> None:
-        if candidate.verdict:
+        if candidate.verdict or self._must_match(candidate):
             candidate.next_trial_s = self._context.time_s + _DIFFERENCE_DELAY_S
             return
         self.notice = _UNCHECKED
-        self._job.history.record_unchecked_worker()
         text = f"the worker joined unchecked, because it could run no committed input: {reason}"
         self._job.history.record_event("replay", text, worker_id=candidate.spec.worker_id)
-        self._finish_check(candidate, Admission())
+        self._finish_check(candidate, CheckResult(is_unchecked=True))
 
-    def _finish_check(self, candidate: _Candidate, admission: Admission) -> None:
-        worker_id = candidate.spec.worker_id
-        self.remove_worker(worker_id)
-        self._record_admission(worker_id, admission)
-        self._admit_worker(worker_id, admission)
-
-    def _record_admission(self, worker_id: str, admission: Admission) -> None:
-        if admission.unchecked_indexes:
-            self._unchecked_indexes[worker_id] = admission.unchecked_indexes
+    def _finish_check(self, candidate: _Candidate, result: CheckResult) -> None:
+        self.remove_worker(candidate.spec.worker_id)
+        self.differing_ids.discard(candidate.spec.worker_id)
+        self._excluded_ids.discard(candidate.spec.worker_id)
+        self._report_result(candidate.spec.worker_id, result)
 
 
 def _count_first_group(sample: Sample, positions: list[int]) -> int:

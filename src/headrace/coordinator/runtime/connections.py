@@ -8,14 +8,17 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
+from pyroaring import BitMap
 
 from headrace.coordinator import events
 from headrace.errors import ProtocolError
+from headrace.protocol.messages.code import FetchModules
 from headrace.protocol.messages.control import AssignPeers, Register, StartRun
-from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.job import JobSpec, WorkerSpec
+from headrace.protocol.messages.requests import AwaitUpgrade
 from headrace.protocol.transport.endpoints import Connection
-from headrace.protocol.transport.module_relay import FetchModules, RelayTree, send_archive
+from headrace.protocol.transport.module_relay import RelayTree, send_archive
 from headrace.protocol.transport.start_encoder import StartRunEncoder
 
 
@@ -26,6 +29,8 @@ class _Endpoint:
     address: str = ""
     # Messages that wait behind a lease whose records are being read, which comes first.
     queue: deque[object] = field(default_factory=deque)
+    # A worker of another protocol version could not decode its messages.
+    is_muted: bool = False
 
 
 class ConnectionTable:
@@ -55,6 +60,15 @@ class ConnectionTable:
             self._endpoints[connection_id].address = message.spec.address
         return connection_id
 
+    def register_waiting_worker(
+        self, connection: Connection, message: AwaitUpgrade
+    ) -> events.MessageReceived:
+        """Return a registration, which the state machine refuses for its release."""
+        registration = Register(WorkerSpec(address="", **asdict(message)), None, BitMap())
+        connection_id = self.identify_connection(connection, registration)
+        self._endpoints[connection_id].is_muted = True
+        return events.MessageReceived(time.monotonic(), connection_id, registration)
+
     def remove_connection(self, connection: Connection) -> int | None:
         if (connection_id := self._ids.pop(connection, None)) is not None:
             del self._endpoints[connection_id]
@@ -81,7 +95,7 @@ class ConnectionTable:
         send_archive(connection, self._jobs[job_id][1].archive if job_id in self._jobs else b"")
 
     def send_message(self, connection_id: int, message: object) -> None:
-        if (endpoint := self._endpoints.get(connection_id)) is None:
+        if (endpoint := self._endpoints.get(connection_id)) is None or endpoint.is_muted:
             return
         if endpoint.queue:
             endpoint.queue.append(message)

@@ -2,7 +2,7 @@
 
 import tempfile
 import threading
-from contextlib import closing
+from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 
@@ -16,7 +16,7 @@ from headrace.errors import ConfigurationError, TableError
 from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.source import ResultSource
 from headrace.sources.audit import run_audit
-from headrace.sources.manifest import Manifest, open_manifest
+from headrace.sources.manifest import Manifest, open_manifests
 from headrace.sources.unique_keys import find_key_duplicates
 from headrace.table.commit.committer import check_pipeline
 from headrace.table.commit.pipelines import PipelineFingerprint
@@ -44,44 +44,44 @@ class DryRun(Struct, kw_only=True):
     refusal: str = ""
 
 
-def perform_dry_run(spec: JobSpec, scratch_directory: Path | None = None) -> DryRun:
-    """Compare the manifest and the pipeline of `spec` with its table.
+def perform_dry_runs(spec: JobSpec, scratch_directory: Path | None = None) -> list[DryRun]:
+    """Compare the manifest and the pipelines of `spec` with each of its tables.
 
     Raises:
         HeadraceError: The job would be refused before its inputs could be counted.
     """
     if message := find_spec_error(spec):
         raise ConfigurationError(message)
-    with (
-        tempfile.TemporaryDirectory(dir=scratch_directory) as directory,
-        closing(
-            open_manifest(
-                spec.source,
-                Path(directory),
-                spec.table_uri,
-                on_change=spec.on_change,
-                is_read_only=True,
-                needs_versions=True,
-            )
-        ) as manifest,
-    ):
-        return _compare_job(spec, manifest, Path(directory))
+    with tempfile.TemporaryDirectory(dir=scratch_directory) as name, ExitStack() as cleanup:
+        directory = Path(name)
+        manifests = open_manifests(
+            spec.source, directory, spec.tables, is_read_only=True, needs_versions=True
+        )
+        for manifest in manifests:
+            cleanup.enter_context(closing(manifest))
+        duplicates = run_audit(manifests[0], directory, threading.Event())
+        return [
+            _compare_table(spec.select_table(index), manifest, duplicates, directory)
+            for index, manifest in enumerate(manifests)
+        ]
 
 
-def _compare_job(spec: JobSpec, manifest: Manifest, scratch_directory: Path) -> DryRun:
-    duplicates = run_audit(manifest, scratch_directory, threading.Event())
+def _compare_table(
+    spec: JobSpec, manifest: Manifest, duplicates: BitMap, scratch_directory: Path
+) -> DryRun:
+    [options] = spec.tables
     positions, progress, result = duplicates.flip(0, manifest.input_count), Progress(), DryRun()
-    table = PreparedTable(spec.table_uri, timeout_s=COMMAND_TIMEOUT_S, is_read_only=True)
+    table = PreparedTable(options.uri, timeout_s=COMMAND_TIMEOUT_S, is_read_only=True)
     check_other_table(spec, table)
     retried = BitMap()
     if table.log.state.metadata:
-        snapshot, revisions = TableSnapshot(spec.table_uri), None
+        snapshot, revisions = TableSnapshot(options.uri), None
         result.has_outputs = snapshot.totals.committed_count > 0
         try:
             table.check_constraints()
             pipeline = PipelineFingerprint.from_job(spec)
             revisions = check_pipeline(
-                snapshot.log, pipeline, spec.on_change, spec.declared_schema, snapshot.chain
+                snapshot.log, pipeline, options.on_change, options.declared_schema, snapshot.chain
             )
             result.withdrawn_count = _count_withdrawn_inputs(spec, manifest, snapshot)
         except TableError as error:

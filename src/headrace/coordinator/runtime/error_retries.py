@@ -11,7 +11,8 @@ from pyroaring import BitMap
 
 from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.table.commit.error_table import ErrorRow
-from headrace.table.commit.manifest_join import ManifestReader, select_rows
+from headrace.table.commit.manifest_join import select_rows
+from headrace.table.index.manifest_batches import ManifestReader
 
 RETRY_DELAY_S = 3600
 MAX_RETRY_COUNT = 3
@@ -34,6 +35,10 @@ class ErrorRetries:
                 is_due = pc.is_in(input_ids.cast(pa.string()), value_set=due_ids)
                 due.update(positions[is_due.to_numpy(zero_copy_only=False)].tolist())
         return due
+
+    def reload_entries(self) -> None:
+        """Let later calls see the entries that have been committed, or have become due, since."""
+        self.__dict__.pop("_entries", None)
 
     def stamp_entry(self, entry: ErrorEntry) -> ErrorEntry:
         """Return `entry` with the time, and with the retries of the entries that it replaces."""

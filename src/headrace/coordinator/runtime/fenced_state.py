@@ -11,6 +11,7 @@ any later one goes to an index that nobody reads. Timing decides only when a sta
 """
 
 import contextlib
+import logging
 import re
 import secrets
 import threading
@@ -25,6 +26,8 @@ import msgspec
 from headrace.coordinator.connectivity import Connectivity
 from headrace.errors import ConfigurationError, HeadraceError
 from headrace.protocol.messages.requests import Term
+from headrace.protocol.release import get_release, is_later_release
+from headrace.protocol.version import get_protocol_version
 from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import (
     ObjectExistsError,
@@ -34,6 +37,8 @@ from headrace.storage.failures import (
 )
 from headrace.storage.store import open_store
 from headrace.storage.uri import normalize_uri, redact_text
+
+logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 4
 READABLE_FORMAT_VERSIONS = (2, FORMAT_VERSION)
@@ -60,6 +65,16 @@ class _Index(msgspec.Struct):
     state_id: str = ""
     paths: dict[str, str] = {}
     connectivity: Connectivity = Connectivity()
+    release: str = msgspec.field(default_factory=get_release)
+    protocol_version: int = msgspec.field(default_factory=get_protocol_version)
+
+
+class _Writer(msgspec.Struct):
+    """The fields of an index that no later format may change."""
+
+    version: int
+    release: str = ""
+    protocol_version: int = 0
 
 
 class _Entry(NamedTuple):
@@ -94,6 +109,7 @@ class FencedState:
         self._observed: _Entry | None = None
         self._observed_since_s = self._slowest_poll_s = 0.0
         self._was_last_poll_slow = False
+        self._reported_release = ""
         root = Path(normalize_uri(state_uri))
         # A definition contains the user's code, so local records are private.
         if isinstance(self._store, LocalStore):
@@ -106,7 +122,7 @@ class FencedState:
                 raise ConfigurationError(f"cannot create --state {root}: {error}") from error
 
     def poll_vacancy(self, get_time_s: Callable[[], float] = time.monotonic) -> bool:
-        """Return whether nobody holds the lease. Only this process's own clock is used."""
+        """Return whether this standby may take the lease. Only its own clock is used."""
         previous, self._observed = self._observed, None
         start_s = get_time_s()
         try:
@@ -125,7 +141,34 @@ class FencedState:
         # A congested store delays each request of a renewal as much as it has delayed this one.
         self._slowest_poll_s = max(self._slowest_poll_s, end_s - start_s)
         timeout_s = LEASE_TIMEOUT_S + _REQUESTS_PER_RENEWAL * self._slowest_poll_s
-        return newest is None or newest.is_vacant or start_s >= self._observed_since_s + timeout_s
+        if newest is None:
+            return True
+        is_vacant = newest.is_vacant or start_s >= self._observed_since_s + timeout_s
+        return is_vacant and self._can_resume_jobs()
+
+    def _can_resume_jobs(self) -> bool:
+        """Return False if a later release has written what this one may misread, or on an error."""
+        try:
+            indexes = [entry for entry in self._list_entries(0) if entry.revision]
+            data = self._store.read(max(indexes).path) if indexes else b""
+            writer = msgspec.json.decode(data, type=_Writer)
+        except (ObjectNotFoundError, StoreUnavailableError):
+            return False
+        except msgspec.DecodeError:  # `take_over` reports a missing or damaged index.
+            return True
+        has_same_formats = writer.version in READABLE_FORMAT_VERSIONS and (
+            writer.protocol_version == get_protocol_version()
+        )
+        if has_same_formats or not is_later_release(writer.release):
+            return True
+        if writer.release != self._reported_release:
+            self._reported_release = writer.release
+            logger.warning(
+                "not taking over --state %s from release %s, whose jobs release %s may misread. "
+                "Upgrade this coordinator, or to go back start it once without --standby",
+                *(self.display_uri, writer.release, get_release()),
+            )
+        return False
 
     @property
     def observed_path(self) -> str:

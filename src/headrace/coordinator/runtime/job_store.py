@@ -1,6 +1,6 @@
 """The contents of `--state`: per job, its definition or final status, and its event history."""
 
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -10,7 +10,7 @@ from headrace.coordinator.runtime.fenced_state import VALUE_DIRECTORY, FencedSta
 from headrace.protocol.codec import encode_message
 from headrace.protocol.messages.status import JobHistory
 
-RECORD_VERSION = 1
+RECORD_VERSION = 2
 
 _RECORD_SUFFIX = ".msgpack"
 # The history of an unfinished job is stored apart from its definition, which can be large.
@@ -62,10 +62,20 @@ class JobStore:
             envelope = msgspec.msgpack.decode(data, type=_Envelope)
             if envelope.version == RECORD_VERSION:
                 return msgspec.msgpack.decode(envelope.record, type=value_type)
+            if envelope.version == 1:
+                value = _upgrade_value(msgspec.msgpack.decode(envelope.record))
+                return msgspec.msgpack.decode(encode_message(value), type=value_type)
             cause = f"its format version is {envelope.version}, not {RECORD_VERSION}"
         except msgspec.DecodeError as error:
             cause = str(error)
         raise self.state.build_read_error(key, cause)
+
+
+def _upgrade_value(value: Any) -> Any:
+    """Convert a value of version 1, in which a job had the fields of its one table."""
+    if isinstance(value, dict) and isinstance(spec := value.get("spec"), dict):
+        spec["tables"] = [spec | {"uri": spec.get("table_uri")}]
+    return value
 
 
 def _encode_value(value: JobRecord | JobHistory) -> bytes:

@@ -10,7 +10,7 @@ from headrace.coordinator import events
 from headrace.coordinator.runtime.run_driver import UNRESOLVED_COMMIT, RunDriver
 from headrace.coordinator.runtime.table_access import COMMITTED_DELETION
 from headrace.protocol.messages.admission import Admission
-from headrace.protocol.messages.job import Deletion, JobSpec
+from headrace.protocol.messages.job import Deletion
 from headrace.storage.uri import redact_input_id
 from headrace.table.commit.deletion import delete_outcomes, describe_deletion
 from headrace.table.commit.job_marker import write_marker
@@ -26,38 +26,37 @@ _MAX_UNKNOWN_ID_COUNT = 100
 class MaintenanceDriver(RunDriver):
     """A run without inputs finishes at once, so `finish_run` does all the work."""
 
-    _spec: JobSpec
     _admission: Admission
     _commit_guard: CommitGuard | None = None
     _result: events.RunFinished | None = None
 
-    async def open_run(self, spec: JobSpec, admission: Admission) -> None:
-        self._spec, self._admission = spec, admission
+    async def open_run(self, admission: Admission, *, is_recovered: bool = False) -> None:
+        self._admission = admission
         # Each rewrite task has its own epoch. That of the run only must not be 0.
         snapshot = events.RunSnapshot(run_id=f"{self._job_id}-run", input_count=0, epoch=1)
         if not self._stop.is_set():
-            self._handle_event(events.RunOpened(time.monotonic(), self._job_id, snapshot))
+            self._handle_event(events.RunOpened(time.monotonic(), self._job_id, [snapshot]))
 
     async def finish_run(self) -> None:
-        if result := await self._run_operation(self._table_thread, self._maintain_table):
+        if result := await self._run_on_table(0, self._maintain_table):
             self._handle_event(replace(result, time_s=time.monotonic()))
 
     def _wait_for_last_commit(self) -> events.RunAborted | events.RunFinished:
         """A deletion whose commit has taken effect succeeds, although it was cancelled."""
         guard = self._commit_guard
         if guard and not guard.wait_for_commit():
-            return events.RunAborted(0.0, self._job_id, None, UNRESOLVED_COMMIT)
+            return events.RunAborted(0.0, self._job_id, {}, UNRESOLVED_COMMIT)
         if guard and guard.has_entered:
-            self._table_thread.submit_call(lambda: None).result()
-            return self._result or events.RunAborted(0.0, self._job_id, None, COMMITTED_DELETION)
+            self._table_threads[0].submit_call(lambda: None).result()
+            return self._result or events.RunAborted(0.0, self._job_id, {}, COMMITTED_DELETION)
         return self._result or events.RunAborted(0.0, self._job_id)
 
     def _maintain_table(self) -> events.RunFinished:
         from headrace.table.maintenance.compaction import merge_small_files  # It imports pyarrow.
 
-        self._check_unfinished(self._spec)
-        operation, pool = self._spec.maintenance, self.worker_pool.run_tasks
-        prepared = PreparedTable(self._spec.table_uri, self._stop, must_exist=True)
+        self._check_unfinished()
+        operation, pool = self._spec.maintenance, self.worker_pools[0].run_tasks
+        prepared = PreparedTable(self._spec.tables[0].uri, self._stop, must_exist=True)
         self._commit_guard = prepared.store.commit_guard
         marker = build_marker(prepared.log, self._admission, is_tentative=False)
         write_marker(prepared.store, self._job_id, marker)

@@ -43,9 +43,24 @@ class ManifestExtender:
             progress = self._committer.extend_progress(
                 lambda: manifest.iterate_versions(start), positions
             )
+        return self._build_extension(start, progress, duplicates)
+
+    def add_polled_inputs(self, start: int, duplicates: BitMap) -> ManifestExtension:
+        """Take the positions from `start`, whose ids may have an outcome even of this run."""
+        manifest, progress = self._manifest, Progress()
+        if self._committer.has_outcomes:
+            positions = duplicates.flip(start, manifest.input_count)
+            progress = self._committer.extend_progress(
+                lambda: manifest.iterate_versions(start), positions
+            )
+        return self._build_extension(start, progress, duplicates)
+
+    def _build_extension(
+        self, start: int, progress: Progress, duplicates: BitMap
+    ) -> ManifestExtension:
         return ManifestExtension(
             start=start,
-            stop=manifest.input_count,
+            stop=self._manifest.input_count,
             outputs=progress.outputs - progress.stale,
             errors=progress.errors - progress.stale,
             stale_outputs=progress.outputs & progress.stale,

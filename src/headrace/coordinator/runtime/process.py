@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import TypeVar
@@ -40,6 +41,8 @@ STANDBY_POLL_INTERVAL_S = 0.5
 CONNECTION_TIMEOUT_S = 3.0
 # Above the number of objects in one heartbeat of every worker, which the next ones free.
 GC_THRESHOLD = 100_000
+# After a takeover all workers connect at once. More threads would wait for the event loop.
+TLS_THREAD_COUNT = 4
 
 T = TypeVar("T")
 
@@ -75,8 +78,11 @@ def run_coordinator(
     async def serve_until_signal() -> None:
         process = CoordinatorProcess(listen_address, state_uri, security, on_listening, is_local)
         serving = asyncio.create_task(process.serve_terms(is_standby=is_standby))
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, serving.cancel)
+        loop, terminated = asyncio.get_running_loop(), asyncio.Event()
+        termination = asyncio.create_task(process.drain_on_request(terminated))
+        termination.add_done_callback(lambda _: serving.cancel())
+        loop.add_signal_handler(signal.SIGTERM, terminated.set)
+        loop.add_signal_handler(signal.SIGINT, serving.cancel)
         if start_dashboard:
             process.register_dashboard(start_dashboard(process))
         threading.Thread(target=preload_libraries, name="headrace-import").start()
@@ -109,6 +115,7 @@ class CoordinatorProcess:
         self._state_uri = state_uri
         self._security = security
         self._on_listening = on_listening
+        self._tls_pool = ThreadPoolExecutor(TLS_THREAD_COUNT, "headrace-tls")
         self._server: CoordinatorServer | None = None
         self._registry: DashboardRegistry | None = None
 
@@ -129,6 +136,11 @@ class CoordinatorProcess:
     def get_history(self, job_id: str) -> JobHistory | None:
         """Return the job's history. Call it from a thread other than the event loop's."""
         return self._read_server(lambda server: server.machine.get_history(job_id), None)
+
+    async def drain_on_request(self, requested: asyncio.Event) -> None:
+        await requested.wait()
+        if self._server and not self._is_local:
+            await self._server.drain_before_upgrade()
 
     async def serve_terms(self, *, is_standby: bool) -> None:
         while True:
@@ -167,7 +179,8 @@ class CoordinatorProcess:
             name = f"the coordinator on {socket.gethostname()}"
             server = self._server = CoordinatorServer(job_store, records, name, has_standby)
             try:
-                with closing(Listener(sock, self._security, IncomingMessage, server)) as listener:
+                listener = Listener(sock, self._security, IncomingMessage, server, self._tls_pool)
+                with closing(listener):
                     if self._on_listening:
                         self._on_listening(listener.address)
                     await server.serve_connections()

@@ -4,7 +4,6 @@ import json
 import pickle
 import re
 from collections.abc import Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache, cached_property, lru_cache, partial
 from itertools import compress, islice
@@ -24,18 +23,18 @@ from headrace.protocol.messages.source import ResultSource, WebDatasetSource
 from headrace.sources.manifest import Manifest
 from headrace.sources.versions import get_version
 from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, decode_reference
-from headrace.storage.reachability import read_object_digests
+from headrace.storage.reachability import DigestCache
 from headrace.storage.uri import redact_text
 from headrace.table.commit.committer import TableCommitter
-from headrace.table.delta.table_store import TableStore
+from headrace.table.delta.table_store import TableStore, run_concurrently
 from headrace.table.reading.data_files import build_file_schema
 from headrace.table.replay.comparison import Output, compare_outputs
 from headrace.table.replay.samples import (
     MAX_CONCURRENT_READS,
     SAMPLE_COUNT,
+    OutputCache,
     ReplaySample,
     find_updated_files,
-    read_output,
     select_candidates,
     select_rare_inputs,
 )
@@ -58,11 +57,17 @@ _CALENDAR_NAME_PATTERN = re.compile("week|(^|_)(date|day|month|year)($|_)", re.I
 
 
 class ReplayInputs:
-    """A stored input that the manifest lacks has a position after the manifest's last one."""
+    """`spec` has one table. A stored input that the manifest lacks has a later position."""
 
     def __init__(
-        self, spec: JobSpec, manifest: Manifest, committer: TableCommitter, store: TableStore
+        self,
+        spec: JobSpec,
+        manifest: Manifest,
+        committer: TableCommitter,
+        store: TableStore,
+        digests: DigestCache,
     ) -> None:
+        self._digests = digests
         self._spec = spec
         self._manifest = manifest
         self._committer = committer
@@ -74,13 +79,12 @@ class ReplayInputs:
         # Some inputs with rows that this run has committed.
         self._positions_with_rows = BitMap()
         self._has_saved = False
-        # Many workers are compared with the same committed outputs.
-        self._read_output = lru_cache(2 * SAMPLE_COUNT)(partial(read_output, store))
+        self._outputs = OutputCache(store)
         self._get_input_id = lru_cache(4 * SAMPLE_COUNT)(self._find_input_id)
         self._reads_shards = isinstance(spec.source, WebDatasetSource)
         # A source table lists every input in each job.
         self._stores_inputs = not (
-            spec.name_checksums is None or isinstance(spec.source, ResultSource)
+            spec.tables[0].name_checksums is None or isinstance(spec.source, ResultSource)
         )
 
     def load_unlisted_inputs(self) -> bool:
@@ -134,7 +138,7 @@ class ReplayInputs:
         if self._sample and None in command.old.values() and not command.is_strict:
             for position in self._sample.list_dropped_inputs(new, unlisted_positions):
                 del new[position]
-        ignored_columns = set(self._spec.volatile_columns)
+        ignored_columns = set(self._spec.tables[0].volatile_columns)
         if (unlisted_positions or command.ignores_calendar) and not command.is_strict:
             for output in (*old.values(), *new.values()):
                 ignored_columns.update(_list_calendar_columns(output.rows.schema))
@@ -177,14 +181,16 @@ class ReplayInputs:
         return [restore_schema(item) if item.position in epochs else item for item in records]
 
     def prepare_commit(self, bundles: list[Bundle], *, is_final: bool) -> None:
-        """Store a sample with the commit of the job's first output, and with its last commit."""
+        """Store a sample with the job's first output, its first rows and its final commit."""
+        had_rows = bool(self._positions_with_rows)
         for bundle in bundles:
             has_rows = map(any, zip(*bundle.row_counts, strict=True))
             self._positions_with_rows.update(
                 islice(compress(bundle.positions, has_rows), SAMPLE_COUNT)
             )
         has_outputs = bundles or self._committer.job_totals.committed_count
-        if has_outputs and (is_final or not self._has_saved):
+        has_first_rows = not had_rows and self._positions_with_rows
+        if has_outputs and (is_final or has_first_rows or not self._has_saved):
             self._has_saved = True
             # The outputs matter more. A later job reports the lack of a sample.
             with suppress(StorageError, TableError):
@@ -202,7 +208,11 @@ class ReplayInputs:
             outputs = BitMap.union(
                 progress.outputs - progress.stale, *(b.positions for b in bundles)
             )
-            positions |= select_candidates(outputs, SAMPLE_COUNT)
+            # The replay's sample has inputs with rows from earlier jobs and runs.
+            replayed = self._sample.stored_outputs if self._sample else {}
+            positions |= outputs & BitMap(key for key, item in replayed.items() if item.row_count)
+            if len(positions) < SAMPLE_COUNT:
+                positions |= select_candidates(outputs, SAMPLE_COUNT)
         versions = self._manifest.read_versions(positions).tolist()
         records = self._manifest.read_inputs(positions)
         schemas = {self._committer.schema, *(bundle.schema for bundle in bundles)}
@@ -229,19 +239,23 @@ class ReplayInputs:
             )
             for record, version in zip(records, versions, strict=True)
         ]
-        digests = self._read_digests(filter(None, inputs)) if is_final else {}
+        # The last commit waits for this, and only workers may be able to reach the inputs. An input
+        # without a digest stays in the sample.
+        digests = (
+            self._read_digests(filter(None, inputs), retries_refusal=False) if is_final else {}
+        )
         stored = [replace(item, object_digest=digests.get(item.uri, "")) for item in inputs if item]
         return [*stored, *self._unlisted_inputs.values()][:MAX_STORED_INPUT_COUNT]
 
     def _read_outputs(self, outputs: Mapping[int, OutputFiles | None]) -> dict[int, Output]:
         def read_position(position: int) -> Output:
             if files := outputs[position]:
-                return self._read_output(self._get_input_id(position), files)
+                return self._outputs.read_output(self._get_input_id(position), files)
             assert self._sample is not None
             return self._sample.stored_outputs[position]
 
-        with ThreadPoolExecutor(MAX_CONCURRENT_READS) as pool:
-            return dict(zip(outputs, pool.map(read_position, outputs), strict=True))
+        reads = (partial(read_position, position) for position in outputs)
+        return dict(zip(outputs, run_concurrently(reads, MAX_CONCURRENT_READS), strict=True))
 
     def _find_input_id(self, position: int) -> str:
         if item := self._unlisted_inputs.get(position):
@@ -249,7 +263,7 @@ class ReplayInputs:
         return self._manifest.read_inputs(BitMap([position]))[0].input_id
 
     def _is_named(self, column: str) -> bool:
-        return compute_name_checksum(column) in (self._spec.name_checksums or ())
+        return compute_name_checksum(column) in (self._spec.tables[0].name_checksums or ())
 
     def _find_rare_inputs(self, outputs: BitMap) -> BitMap:
         """Search the first `outputs`, which need few blocks of the manifest."""
@@ -289,10 +303,12 @@ class ReplayInputs:
             and (not self._reads_shards or (item.uri in digests and is_sample_current(item)))
         }
 
-    def _read_digests(self, inputs: Iterable[StoredInput]) -> dict[str, str]:
+    def _read_digests(
+        self, inputs: Iterable[StoredInput], *, retries_refusal: bool = True
+    ) -> dict[str, str]:
         uris = {i.uri for i in inputs if i.uri.startswith("/") or self._is_remote_fetch(i.uri)}
         max_concurrency = self._fetch_stage.max_concurrency if self._fetch_stage else None
-        return read_object_digests(sorted(uris), max_concurrency)
+        return self._digests.read_digests(uris, max_concurrency, retries_refusal=retries_refusal)
 
     def _is_remote_fetch(self, uri: str) -> bool:
         return (self._fetch_stage is not None or self._reads_shards) and "://" in uri
@@ -301,7 +317,7 @@ class ReplayInputs:
         self, input_ids: dict[int, str], preferred_positions: BitMap | None = None
     ) -> ReplaySample:
         # "keep" has declared its differences harmless, which "reprocess" takes back.
-        includes_kept = self._spec.on_change == "reprocess"
+        includes_kept = self._spec.tables[0].on_change == "reprocess"
         return self._committer.select_sample(
             input_ids, includes_kept=includes_kept, preferred_positions=preferred_positions
         )

@@ -9,10 +9,10 @@ import threading
 import time
 import traceback
 from collections.abc import Awaitable, Callable
+from concurrent.futures import Future, wait
 from contextlib import closing
 from functools import partial
-from itertools import chain
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -23,8 +23,10 @@ from headrace.coordinator.commands import (
     Commit,
     CompareOutputs,
     ExtendManifest,
+    PollSource,
     SendLease,
 )
+from headrace.coordinator.logs import name_table
 from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
@@ -44,6 +46,8 @@ from headrace.table.schema.conflicts import ColumnRetypedError
 
 if TYPE_CHECKING:
     from headrace.coordinator.runtime.run_storage import RunStorage
+    from headrace.coordinator.runtime.table_storage import TableStorage
+    from headrace.table.commit.records import Progress
 
 logger = logging.getLogger(__name__)
 
@@ -83,98 +87,151 @@ def describe_error(error: Exception) -> str:
 
 
 class RunDriver:
-    """One thread audits and commits. Another reads leases, which therefore wait for neither.
+    """Each table has a thread that audits and commits, and so waits for no other table's store.
 
-    A failure becomes `OperationFailed`, and no event follows `close`.
+    Another thread reads leases, which therefore wait for none of those. A failure becomes
+    `OperationFailed`, and no event follows `close`.
     """
 
-    def __init__(self, job_id: str, handle_event: Callable[[events.Event], None]) -> None:
+    def __init__(
+        self, job_id: str, spec: JobSpec, handle_event: Callable[[events.Event], None]
+    ) -> None:
         self._job_id = job_id
+        self._spec = spec
         self._handle_event = handle_event
-        self.worker_pool = WorkerPool(job_id, handle_event)
-        self._table_thread = SerialThread("headrace-table")
+        self._table_indexes = indexes = range(len(spec.tables))
+        self.worker_pools = [WorkerPool(job_id, index, handle_event) for index in indexes]
+        self._table_threads = [SerialThread("headrace-table") for _ in indexes]
+        self._part_threads = [SerialThread("headrace-parts") for _ in indexes]
         self._manifest_thread = SerialThread("headrace-manifest")
-        self._part_thread = SerialThread("headrace-parts")
+        self._poll_thread = SerialThread("headrace-poll")
         self._comparison_slots = asyncio.Semaphore(_MAX_COMPARISON_COUNT)
         self._stop = threading.Event()
         self._storage: RunStorage | None = None
-        self._store: TableStore | None = None
-        self._awaits_first_inputs = False
+        self._stores: list[TableStore] = []
+        # The tables whose sample is selected after the first appended inputs that they may have.
+        self._deferred_indexes: list[int] = []
         self._operations: set[asyncio.Future[Any]] = set()
 
-    async def open_run(self, spec: JobSpec, admission: Admission) -> None:
+    async def open_run(self, admission: Admission, *, is_recovered: bool = False) -> None:
+        spec = self._spec
         if isinstance(spec.source, ManifestSource):
             spec = replace(spec, source=replace(spec.source, pinned_files=admission.manifest_files))
 
-        def open_storage() -> events.RunSnapshot:
-            self._check_unfinished(spec)
+        def open_storage() -> "RunStorage":
+            self._check_unfinished()
             self._storage = import_storage_class()(
-                self._job_id, spec, self._stop, self.worker_pool.run_tasks, admission
+                self._job_id, spec, self._stop, admission, is_recovered=is_recovered
             )
-            return self._storage.load_snapshot()
+            return self._storage
 
-        thread = self._table_thread
-        if not (snapshot := await self._run_operation(thread, open_storage)):
+        if not (storage := await self._run_operation(self._table_threads[0], open_storage)):
             return
-        self._awaits_first_inputs = snapshot.defers_sample
-        self._handle_event(events.RunOpened(time.monotonic(), self._job_id, snapshot))
-        # The inputs run meanwhile. Their commits follow this one, because they use the same thread.
-        progress = await self._run_operation(thread, self._get_storage().commit_progress)
-        if progress and not snapshot.is_audited:
-            duplicates = progress.duplicates - snapshot.duplicates
-            self._handle_event(events.AuditFinished(time.monotonic(), self._job_id, duplicates))
-        if (snapshot.needs_replay or snapshot.needs_sample) and not snapshot.defers_sample:
-            await self._select_sample()
+        # No table gets a commit for this manifest unless all have accepted the job.
+        await self._run_on_tables(lambda i: storage.open_table(i, self.worker_pools[i].run_tasks))
+        if not (
+            snapshots := await self._run_on_tables(lambda i: storage.tables[i].load_snapshot())
+        ):
+            return
+        identities = [snapshot.run_id for snapshot in snapshots]
+        if not await self._run_on_tables(
+            lambda i: storage.identify_run(identities, snapshots[i], i)
+        ):
+            return
+        self._deferred_indexes = [i for i, item in enumerate(snapshots) if item.defers_sample]
+        # The inputs run meanwhile. Their commits follow these, which get their threads first.
+        futures = [
+            asyncio.ensure_future(self._run_on_table(index, storage.tables[index].commit_progress))
+            for index in self._table_indexes
+        ]
+        self._handle_event(events.RunOpened(time.monotonic(), self._job_id, snapshots))
+        await asyncio.gather(*map(self._start_table, self._table_indexes, snapshots, futures))
 
     async def extend_manifest(self, command: ExtendManifest) -> None:
-        extend = partial(self._get_storage().extend_manifest, command.results)
-        if not (extension := await self._run_operation(self._table_thread, extend)):
+        extensions = await self._run_on_tables(
+            lambda index: self._get_table(index).extend_manifest(command.results)
+        )
+        if not extensions:
             return
-        self._handle_event(events.ManifestExtended(time.monotonic(), self._job_id, extension))
-        if self._awaits_first_inputs and (extension.stop > extension.start or command.is_last):
-            self._awaits_first_inputs = False
-            await self._select_sample()
+        self._handle_event(events.ManifestExtended(time.monotonic(), self._job_id, extensions))
+        if extensions[0].stop > extensions[0].start or command.is_last:
+            indexes = [
+                index
+                for index in self._deferred_indexes
+                if command.is_last or not self._get_table(index).awaits_sample_object
+            ]
+            self._deferred_indexes = [i for i in self._deferred_indexes if i not in indexes]
+            await asyncio.gather(*map(self._select_sample, indexes))
+
+    async def poll_source(self, command: PollSource) -> None:
+        """The listing has a thread of its own, so a slow source delays no lease and no commit."""
+        assert self._storage is not None and self._storage.poller is not None
+        poller, tables = self._storage.poller, self._storage.tables
+        thread = self._poll_thread
+        if not (poll := await self._run_operation(thread, partial(poller.list_source, command))):
+            return
+        with closing(poll.listing):
+            await self._run_on_tables(partial(poller.compare_table, poll, tables))
+            await self._run_operation(thread, partial(poller.append_inputs, poll))
+        if duplicates := poll.appended_duplicates:
+            poll.result.extensions = await self._run_on_tables(
+                lambda index: tables[index].add_polled_inputs(poll.start, duplicates[index])
+            )
+        result = poll.result
+        if not (
+            command.live_positions or result.has_unstable_inputs or result.notice or duplicates
+        ):
+            await self._run_on_tables(lambda index: tables[index].parts.delete_earlier_parts())
+        if not self._stop.is_set():
+            self._handle_event(events.SourcePolled(time.monotonic(), self._job_id, poll.result))
 
     async def compare_outputs(self, command: CompareOutputs) -> None:
-        compare = partial(self._get_storage().replay_inputs.compare_outputs, command)
+        index = command.table_index
+        compare = partial(self._get_table(index).replay_inputs.compare_outputs, command)
         async with self._comparison_slots:
             with closing(SerialThread("headrace-replay")) as thread:
-                results = await self._run_operation(thread, lambda: [compare()])
+                results = await self._run_operation(thread, lambda: [compare()], index)
         for differences in results or ():
-            arguments = (self._job_id, command.request_id, differences)
+            arguments = (self._job_id, command.request_id, differences, index)
             self._handle_event(events.OutputsCompared(time.monotonic(), *arguments))
 
     async def apply_verdict(self, command: ApplyVerdict) -> None:
-        apply = partial(self._get_storage().apply_verdict, command)
-        await self._run_operation(self._table_thread, apply)
+        index = command.table_index
+        await self._run_on_table(index, partial(self._get_table(index).apply_verdict, command))
         if not self._stop.is_set():
-            self._handle_event(events.VerdictApplied(time.monotonic(), self._job_id))
+            self._handle_event(events.VerdictApplied(time.monotonic(), self._job_id, index))
 
     async def commit_outcomes(self, commit: Commit) -> None:
-        operation = partial(self._get_storage().commit_outcomes, commit)
-        if (errors := await self._run_operation(self._table_thread, operation)) is not None:
-            self._handle_event(events.CommitFinished(time.monotonic(), self._job_id, errors))
+        index = commit.table_index
+        operation = partial(self._get_table(index).commit_outcomes, commit)
+        if (errors := await self._run_on_table(index, operation)) is not None:
+            self._handle_event(events.CommitFinished(time.monotonic(), self._job_id, errors, index))
 
-    async def delete_parts(self, parts: list[PartId]) -> None:
-        delete = partial(self._get_storage().parts.delete_parts, parts)
-        await self._run_operation(self._part_thread, delete)
+    async def delete_parts(self, parts: list[PartId], table_index: int) -> None:
+        delete = partial(self._get_table(table_index).parts.delete_parts, parts)
+        await self._run_operation(self._part_threads[table_index], delete, table_index)
 
-    async def check_ownership(self) -> None:
-        check = self._get_storage().committer.check_not_fenced
-        await self._run_operation(self._table_thread, check)
+    async def check_ownership(self, table_index: int) -> None:
+        await self._run_on_table(
+            table_index, self._get_table(table_index).committer.check_not_fenced
+        )
 
     async def finish_run(self) -> None:
-        delete = self._get_storage().parts.delete_remaining_parts
-        await self._run_operation(self._part_thread, delete)
-        operation = self._get_storage().finish_run
-        if (message := await self._run_operation(self._table_thread, operation)) is not None:
+        messages = await asyncio.gather(*map(self._finish_table, self._table_indexes))
+        if not self._stop.is_set():
+            message = "; ".join(filter(None, messages))
             self._handle_event(events.RunFinished(time.monotonic(), self._job_id, message))
 
     async def read_lease(self, lease: SendLease) -> list[GrantLease]:
         """Return the messages that carry `lease`, or none if the run has stopped."""
-        read = partial(
-            self._get_storage().read_inputs, lease.positions, is_repetition=lease.is_repetition
-        )
+        assert self._storage is not None
+        storage, claimed_parts = self._storage, []
+
+        def read() -> list[InputRecord]:
+            records = storage.read_inputs(lease)
+            claimed_parts.extend(storage.prepare_parts(lease, records))
+            return records
+
         result = await self._run_operation(
             self._manifest_thread,
             lambda: split_records(
@@ -184,69 +241,113 @@ class RunDriver:
         if result is None:
             return []
         parts, total_bytes = result
-        for record in chain.from_iterable(parts) if lease.stored_parts else ():
-            record.stored_parts = lease.stored_parts.get(record.position, ())
         record_bytes = total_bytes // len(lease.positions)
+        if claimed_parts:
+            self._handle_event(events.PartsClaimed(time.monotonic(), self._job_id, claimed_parts))
         self._handle_event(events.LeaseMeasured(time.monotonic(), self._job_id, record_bytes))
         return [GrantLease(lease.run_id, records) for records in parts]
 
     def abort_run(self) -> Awaitable[events.RunAborted | events.RunFinished]:
-        self._stop.set()
-        self.worker_pool.close()
+        self._stop_operations()
         return run_on_new_thread("headrace-abort", self._wait_for_last_commit)
 
     def close(self) -> "asyncio.Future[None]":
-        """Abandon all operations. The future is done when the manifest and table are closed."""
-        self._stop.set()
-        self.worker_pool.close()
+        """Abandon all operations. The future is done when the manifest and tables are closed."""
+        self._stop_operations()
         for operation in self._operations:
             operation.cancel()
-        closed = self._table_thread.submit_call(self._close_storage)
-        self._table_thread.close()
-        self._part_thread.close()
+        idle_futures = [thread.submit_call(lambda: None) for thread in self._table_threads[1:]]
+        closed = self._table_threads[0].submit_call(partial(self._close_storage, idle_futures))
+        for thread in (self._table_threads[0], self._poll_thread, *self._part_threads):
+            thread.close()
         return asyncio.wrap_future(closed)
 
-    async def _select_sample(self) -> None:
-        select_sample = self._get_storage().select_sample
-        if sample := await self._run_operation(self._table_thread, select_sample):
-            self._handle_event(events.SampleSelected(time.monotonic(), self._job_id, *sample))
+    def _stop_operations(self) -> None:
+        self._stop.set()
+        for pool in self.worker_pools:
+            pool.close()
 
-    def _check_unfinished(self, spec: JobSpec) -> None:
-        self._store = TableStore(spec.table_uri, stop=self._stop)
-        check_no_result(self._store, self._job_id)
+    async def _start_table(
+        self,
+        index: int,
+        snapshot: events.RunSnapshot,
+        progress_future: "Awaitable[Progress | None]",
+    ) -> None:
+        progress = await progress_future
+        if progress and not snapshot.is_audited:
+            duplicates = progress.duplicates - snapshot.duplicates
+            self._handle_event(
+                events.AuditFinished(time.monotonic(), self._job_id, duplicates, index)
+            )
+        if (snapshot.needs_replay or snapshot.needs_sample) and not snapshot.defers_sample:
+            await self._select_sample(index)
+
+    async def _finish_table(self, index: int) -> str:
+        table = self._get_table(index)
+        await self._run_operation(
+            self._part_threads[index], table.parts.delete_remaining_parts, index
+        )
+        return name_table(
+            self._spec, index, await self._run_on_table(index, table.finish_run) or ""
+        )
+
+    async def _select_sample(self, index: int) -> None:
+        if sample := await self._run_on_table(index, self._get_table(index).select_sample):
+            self._handle_event(
+                events.SampleSelected(time.monotonic(), self._job_id, *sample, index)
+            )
+
+    def _check_unfinished(self) -> None:
+        if not self._stores:
+            self._stores = [TableStore(table.uri, stop=self._stop) for table in self._spec.tables]
+        check_no_result(self._stores[0], self._job_id, self._stores[1:])
 
     def _wait_for_last_commit(self) -> events.RunAborted | events.RunFinished:
-        if (storage := self._storage) is None:
-            return events.RunAborted(0.0, self._job_id)
-        is_resolved = storage.store.commit_guard.wait_for_commit()
-        totals = storage.committer.job_totals
-        counts = (totals.committed_count, totals.error_count, totals.row_count)
-        return events.RunAborted(
-            0.0, self._job_id, counts, "" if is_resolved else UNRESOLVED_COMMIT
-        )
+        tables = dict(self._storage.tables) if self._storage else {}
+        event = events.RunAborted(0.0, self._job_id)
+        for index, table in tables.items():
+            if not table.store.commit_guard.wait_for_commit():
+                event.message = UNRESOLVED_COMMIT
+            totals = table.committer.job_totals
+            event.totals[index] = (totals.committed_count, totals.error_count, totals.row_count)
+        return event
 
     def _call_function(self, function: Callable[[], T]) -> T:
         try:
             return function()
         except FencedError:
-            if self._store:  # Another coordinator may have finished the job and started the next.
-                check_no_result(self._store, self._job_id)
+            # Another coordinator may have finished the job and started the next.
+            self._check_unfinished()
             raise
 
-    def _get_storage(self) -> "RunStorage":
+    def _get_table(self, table_index: int) -> "TableStorage":
         assert self._storage is not None
-        return self._storage
+        return self._storage.tables[table_index]
 
-    def _close_storage(self) -> None:
+    def _close_storage(self, idle_futures: "list[Future[None]]") -> None:
         try:
+            wait(idle_futures)
             if self._storage:
                 self._manifest_thread.submit_call(self._storage.close).result()
         except Exception as error:
             logger.warning("cannot close job %s: %s", self._job_id, describe_error(error))
         finally:
-            self._manifest_thread.close()
+            for thread in (self._manifest_thread, *self._table_threads[1:]):
+                thread.close()
 
-    async def _run_operation(self, thread: SerialThread, function: Callable[[], T]) -> T | None:
+    async def _run_on_tables(self, function: Callable[[int], T]) -> list[T]:
+        """Call `function` with each table's index. Return the results, or none after a failure."""
+        results = await asyncio.gather(
+            *(self._run_on_table(index, partial(function, index)) for index in self._table_indexes)
+        )
+        return [] if self._stop.is_set() else cast(list[T], results)
+
+    async def _run_on_table(self, table_index: int, function: Callable[[], T]) -> T | None:
+        return await self._run_operation(self._table_threads[table_index], function, table_index)
+
+    async def _run_operation(
+        self, thread: SerialThread, function: Callable[[], T], table_index: int | None = None
+    ) -> T | None:
         """Return the result of `function`, or None if it failed or the run was closed."""
         if self._stop.is_set():
             return None
@@ -261,7 +362,11 @@ class RunDriver:
         except Exception as error:
             if not self._stop.is_set():
                 self._stop.set()
-                self._handle_event(build_failure_event(self._job_id, error))
+                event = build_failure_event(self._job_id, error)
+                if isinstance(event, events.OperationFailed) and table_index is not None:
+                    event.message = name_table(self._spec, table_index, event.message)
+                    event.table_index = table_index
+                self._handle_event(event)
         finally:
             self._operations.remove(operation)
         return None

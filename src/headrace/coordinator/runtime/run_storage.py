@@ -1,297 +1,167 @@
-"""Blocking operations on the manifest and table of one job. Importing this loads pyarrow."""
+"""Blocking operations on the manifest and the tables of one job. Importing this loads pyarrow."""
 
 import hashlib
 import tempfile
 import threading
-import time
-from collections.abc import Iterable
-from contextlib import ExitStack, closing
-from functools import partial
+from contextlib import ExitStack, closing, suppress
+from functools import partial, reduce
+from operator import xor
 from pathlib import Path
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.commands import ApplyVerdict, Commit
-from headrace.coordinator.commit.input_spool import InputSpool
-from headrace.coordinator.commit.versions import VersionCache
-from headrace.coordinator.events import ManifestExtension, RunSnapshot
-from headrace.coordinator.replay.job_replay import needs_replay
-from headrace.coordinator.runtime.error_retries import ErrorRetries
-from headrace.coordinator.runtime.manifest_extender import ManifestExtender
-from headrace.coordinator.runtime.part_directory import PartDirectory
-from headrace.coordinator.runtime.replay_inputs import ReplayInputs
-from headrace.coordinator.runtime.source_tables import check_other_table, check_withdrawn_ids
+from headrace.coordinator.commands import SendLease
+from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.logs import name_table
+from headrace.coordinator.runtime import table_storage
+from headrace.coordinator.runtime.source_poller import SourcePoller
+from headrace.coordinator.runtime.source_tables import check_other_table
+from headrace.coordinator.runtime.table_storage import TableContext, TableStorage
 from headrace.errors import TableError
 from headrace.protocol.messages.admission import Admission
-from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.job import InputRecord, JobSpec
-from headrace.protocol.messages.outcome import ErrorEntry, TypeCheck
-from headrace.protocol.messages.scan import ScanResult
-from headrace.protocol.messages.source import ResultSource
-from headrace.protocol.truncation import OMITTED_URI
+from headrace.protocol.messages.parts import PartId
+from headrace.protocol.stage_tree import iterate_tables
 from headrace.sources.audit import run_audit
-from headrace.sources.manifest import open_manifest
-from headrace.sources.unique_keys import find_key_duplicates
-from headrace.storage.uri import redact_text, redact_uri
-from headrace.table.commit.committer import Progress, TableCommitter
-from headrace.table.commit.job_marker import write_marker
-from headrace.table.commit.job_order import build_marker
-from headrace.table.commit.manifest_join import ManifestBatch
-from headrace.table.commit.pipelines import PipelineFingerprint, build_replay_refusal
-from headrace.table.commit.preparation import TablePrefetch
+from headrace.sources.manifest import open_manifests
+from headrace.table.commit.committer import check_pipeline
+from headrace.table.commit.pipelines import PipelineFingerprint
+from headrace.table.commit.preparation import PreparedTable, TablePrefetch
+from headrace.table.commit.record_chain import load_chain
+from headrace.table.delta.table_store import run_concurrently
 from headrace.table.maintenance.rewrite_pools import RewritePool
-
-# A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
-BLOCKING_AUDIT_MAX_INPUT_COUNT = 100_000
 
 
 class RunStorage:
-    """The constructor opens the manifest and table. Setting `stop` ends any wait for a store."""
+    """The constructor opens the manifest, and changes no table. `stop` ends any wait for a store.
+
+    Then call `open_table`, `TableStorage.load_snapshot` and `identify_run`, each for all tables
+    before the next. Different tables may be used by different threads.
+
+    Attributes:
+        tables: By index, those that are open.
+        poller: Set if the job has `watch_s`.
+    """
 
     def __init__(
         self,
         job_id: str,
         spec: JobSpec,
         stop: threading.Event,
-        rewrite_pool: RewritePool | None = None,
         admission: Admission | None = None,
+        *,
+        is_recovered: bool = False,
     ) -> None:
-        self._job_id = job_id
+        self.poller: SourcePoller | None = None
+        self.tables: dict[int, TableStorage] = {}
         self._spec = spec
-        self._stop = stop
-        self._input_count_without_output = 0
-        self._uncommitted_progress: Progress | None = None
+        self._admission = admission
+        self._duplicates: BitMap | None = None
+        self._audit_lock = threading.Lock()
+        self._prepared: dict[int, PreparedTable] = {}
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
-            self._scratch_directory = Path(directory)
-            with closing(TablePrefetch(spec.table_uri, stop)) as prefetch:
-                self.manifest = open_manifest(
-                    spec.source,
-                    self._scratch_directory,
-                    spec.table_uri,
-                    on_change=spec.on_change,
-                    may_grow=True,
-                )
-                cleanup.enter_context(closing(self.manifest))
-                self._duplicates: BitMap | None = None
-                if self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT:
+            self._context = TableContext(job_id, spec, stop, Path(directory), self._find_duplicates)
+            cleanup.callback(self._delete_probes)
+            with ExitStack() as stack:
+                prefetches = [
+                    stack.enter_context(closing(TablePrefetch(table.uri, stop)))
+                    for table in spec.tables
+                ]
+                if spec.watch_s:
+                    poller = SourcePoller(spec, Path(directory), stop, is_recovered=is_recovered)
+                    self.poller, self._duplicates = poller, poller.duplicates
+                    self._manifests = poller.manifests
+                else:
+                    self._manifests = open_manifests(
+                        spec.source, Path(directory), spec.tables, may_grow=True
+                    )
+                for manifest in self._manifests:
+                    cleanup.enter_context(closing(manifest))
+                if self._manifests[0].input_count <= table_storage.BLOCKING_AUDIT_MAX_INPUT_COUNT:
                     self._find_duplicates()  # A job that this refuses fences no other.
-                check_other_table(spec, table := prefetch.take_table())
-            self.store = table.store
-            self.parts = PartDirectory(table.store, job_id, spec)
-            if admission:
-                marker = build_marker(table.log, admission, is_tentative=True)
-                write_marker(table.store, job_id, marker)
-            self.committer = TableCommitter.open(
-                table,
-                job_id=job_id,
-                manifest_fingerprint=self.manifest.fingerprint,
-                pipeline=PipelineFingerprint.from_job(spec),
-                on_change=spec.on_change,
-                declared_schema=spec.declared_schema,
-                scratch_directory=self._scratch_directory,
-                rewrite_pool=rewrite_pool,
-                read_manifest=self._iterate_processed_inputs,
-            )
-            cleanup.enter_context(closing(self.committer))
-            self._withdrawn_ids = self._list_withdrawn_ids()
-            self._inputs = InputSpool(self.manifest, self._scratch_directory)
-            cleanup.enter_context(closing(self._inputs))
+                run_concurrently(partial(self._prepare_table, *i) for i in enumerate(prefetches))
             self._cleanup = cleanup.pop_all()
-        self.store.full_timeout_s = OUTAGE_TIMEOUT_S
-        self._extender = ManifestExtender(self.manifest, self.committer, self._scratch_directory)
-        self._retries = ErrorRetries(self.committer.read_error_rows)
-        self._versions = VersionCache(self._inputs)
-        self.replay_inputs = ReplayInputs(spec, self.manifest, self.committer, self.store)
 
-    def load_snapshot(self) -> RunSnapshot:
-        """Return the run's initial state. Call `commit_progress` before any other commit."""
-        committer = self.committer
-        progress = committer.progress
-        is_small = self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT
-        if progress is None and committer.has_outcomes:
-            progress = self.commit_progress()  # It changes the generation, and so the run id.
-        elif progress is None and (is_small or self._spec.limit is not None):
-            progress = self._uncommitted_progress = self._audit_manifest()
-        is_audited, progress = progress is not None, progress or Progress()
-        # After a restart, an input that has failed in this job still counts as its error.
-        duplicates = progress.duplicates | (
-            find_key_duplicates(self.manifest, progress, self._scratch_directory, self._stop)
-            - committer.job_errors
+    def open_table(self, index: int, rewrite_pool: RewritePool | None = None) -> TableStorage:
+        """Fence the table's previous owner."""
+        manifest, prepared = self._manifests[index], self._prepared.pop(index)
+        table = TableStorage(
+            self._context, index, manifest, prepared, rewrite_pool, self._admission
         )
-        self._input_count_without_output = self.manifest.input_count - len(
-            progress.outputs | duplicates
-        )
-        replaced_positions = progress.stale & progress.outputs
-        groups = committer.group_replacements(self.manifest.iterate_versions, replaced_positions)
-        self._inputs.copy_scattered_inputs(groups)
-        identity = "\n".join([self._job_id, self.manifest.fingerprint, committer.generation])
-        totals, errors = committer.job_totals, progress.errors - progress.stale
-        has_restarted = totals.committed_count or committer.job_errors
-        snapshot = RunSnapshot(
-            run_id=hashlib.sha256(identity.encode()).hexdigest()[:24],
-            input_count=self.manifest.input_count,
-            position_limit=self.manifest.position_limit,
-            scan_tasks=source.scan_tasks if (source := self.manifest.growing_source) else [],
-            epoch=committer.epoch,
-            notices=list(committer.notices),
-            observations=committer.recorded_files,
-            schema=committer.schema,
-            outputs=progress.outputs - progress.stale,
-            errors=errors,
-            due_errors=self._retries.select_due_inputs(
-                self.manifest.iterate_versions, errors - committer.job_errors
-            ),
-            stale_errors=progress.errors & progress.stale,
-            duplicates=duplicates,
-            is_audited=is_audited,
-            has_unaccepted_pipeline=committer.has_unaccepted_pipeline,
-            has_outdated_fingerprint=committer.has_outdated_fingerprint,
-            changed_count=committer.job_changed_count + len(progress.stale - duplicates),
-            replacement_groups=groups,
-            committed_count=committer.job_totals.committed_count,
-            job_errors=committer.job_errors,
-            job_error_count=totals.error_count,
-            row_count=committer.job_totals.row_count,
-            elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
-        )
-        snapshot.stored_parts = self.parts.load_parts(snapshot.run_id)
-        is_needed = partial(needs_replay, self._spec, snapshot)
-        snapshot.needs_replay = is_needed(has_rows=committer.has_rows) or (
-            committer.has_outcomes
-            and is_needed(has_stored_inputs=True)
-            and self.replay_inputs.load_unlisted_inputs()
-        )
-        # The rows that "keep" has accepted may differ, but those of the job itself must not.
-        snapshot.needs_sample = bool(snapshot.committed_count) and committer.has_rows
+        self._cleanup.enter_context(closing(table))
+        self.tables[index] = table
+        return table
+
+    def identify_run(self, identities: list[str], snapshot: RunSnapshot, index: int) -> RunSnapshot:
+        """Give a table's `snapshot` the id that follows from the `run_id` of all."""
+        snapshot.run_id = hashlib.sha256("\n".join(identities).encode()).hexdigest()[:24]
+        self.tables[index].parts.load_parts()
         return snapshot
 
-    def commit_progress(self) -> Progress:
-        """Return the manifest's initial progress. Audit and commit it, unless that is done."""
-        if (progress := self.committer.progress) is None:
-            progress = self._uncommitted_progress or self._audit_manifest()
-            self.committer.initialize_progress(progress)
-        return progress
+    def read_inputs(self, lease: SendLease) -> list[InputRecord]:
+        """Return the inputs of `lease` in position order. The first table of each reads its row."""
+        records = []
+        for table_mask, positions in lease.groups.items():
+            # A worker may request the row of an input that needs no table any more.
+            first, *others = [self.tables[index] for index in iterate_tables(table_mask or 1)]
+            for record in first.read_inputs(positions, is_repetition=lease.is_repetition):
+                record.table_mask = table_mask or 1
+                record.stored_parts = lease.stored_parts.get(record.position, ())
+                records.append(record)
+            for table in others:
+                table.load_versions(positions)
+        if len(lease.groups) > 1:
+            records.sort(key=lambda record: record.position)
+        return records
 
-    def extend_manifest(self, results: list[ScanResult]) -> ManifestExtension:
-        extension = self._extender.extend_manifest(results)
-        extension.due_errors = self._retries.select_due_inputs(
-            partial(self.manifest.iterate_versions, extension.start), extension.errors
-        )
-        self._input_count_without_output += len(
-            extension.list_positions() - extension.stale_outputs
-        )
-        return extension
-
-    def select_sample(self) -> tuple[list[int], dict[int, int]]:
-        """Return the fields of `SampleSelected`."""
-        progress = self.commit_progress()
-        return self.replay_inputs.select_sample(progress.outputs - progress.stale)
-
-    def apply_verdict(self, verdict: ApplyVerdict) -> None:
-        if not verdict.differences:
-            self.committer.accept_pipeline(verdict.observations)
-        elif self._spec.on_change == "reprocess":
-            self.committer.invalidate_outcomes()
-        else:
-            raise build_replay_refusal(list(verdict.differences))
-
-    def read_inputs(self, positions: BitMap, *, is_repetition: bool = False) -> list[InputRecord]:
-        """Return the inputs of a lease, and keep their versions while their blocks are decoded."""
-        unlisted_records = self.replay_inputs.read_unlisted_inputs(positions, is_repetition)
-        positions = positions - BitMap(record.position for record in unlisted_records)
-        records = self._inputs.read_inputs(positions)
-        self._versions.load_versions(positions)
-        return self.replay_inputs.restore_source_schemas(records, is_repetition) + unlisted_records
-
-    def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
-        """Commit, and return `commit.errors` as they were stored."""
-        if upcoming := commit.upcoming_positions:
-            self.committer.prepare_replacement(self.manifest.iterate_versions(), upcoming)
+    def prepare_parts(self, lease: SendLease, records: list[InputRecord]) -> list[PartId]:
+        """Give the `records` of `lease` their versions and unclaimed parts, and return those."""
+        if not self.tables[0].parts.is_used:
             return []
-        errors = [
-            entry if entry.input_id and entry.uri != OMITTED_URI else self._identify_input(entry)
-            for entry in commit.errors
-        ]
-        errors = list(map(self._retries.stamp_entry, errors))
-        positions = BitMap(entry.position for entry in errors)
-        positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
-        versions = dict(zip(positions, self._versions.take_versions(positions), strict=True))
-        is_final = commit.is_final and not self._withdrawn_ids
-        if commit.bundles or is_final:
-            self._check_declaration()
-        if positions or not commit.type_check:
-            self.replay_inputs.prepare_commit(commit.bundles, is_final=commit.is_final)
-            self.committer.commit(
-                commit.bundles,
-                errors,
-                versions,
-                is_final=is_final,
-                observations=commit.observations,
-            )
-        if commit.type_check:
-            self.committer.resolve_type_conflicts(self._iterate_processed_inputs, commit.type_check)
-        return errors
-
-    def finish_run(self) -> str:
-        """Delete the withdrawn inputs, make the final commit, and return the job's message."""
-        withdrawn_ids = self._withdrawn_ids
-        deleted_count = self.committer.delete_outcomes(withdrawn_ids) if withdrawn_ids else 0
-        self._check_declaration()
-        self.committer.finish()
-        if self.committer.has_foreign_changes:
-            self._check_outcomes()
-        if not deleted_count:
-            return ""
-        return f"deleted {deleted_count:,} inputs that no longer have an output in the source table"
-
-    def _check_declaration(self) -> None:
-        """Replace the inferred types that conflict with `schema=`, or raise `TableError`."""
-        if self.committer.has_conflicting_declaration:
-            # Only the inputs without an output can be those that the stored type has blocked.
-            input_count = max(self._input_count_without_output, 1)
-            check = TypeCheck({self.committer.schema or "": input_count}, may_reject=False)
-            self.committer.resolve_type_conflicts(self._iterate_processed_inputs, check)
-
-    def _iterate_processed_inputs(self) -> Iterable[ManifestBatch]:
-        """Return the inputs that the job is certain to process if they lose their outcome."""
-        return self.manifest.iterate_versions() if self._spec.limit is None else ()
-
-    def _list_withdrawn_ids(self) -> list[str]:
-        """Return the inputs to delete, so that the table has only those of its source table."""
-        source = self._spec.source
-        if not (isinstance(source, ResultSource) and self.committer.has_outcomes):
-            return []
-        input_ids = self.committer.list_other_inputs(self.manifest.iterate_versions())
-        check_withdrawn_ids(self._spec, self.manifest, input_ids)
-        return input_ids
-
-    def _check_outcomes(self) -> None:
-        """Raise `TableError` if an input has lost its outcome during the job."""
-        progress = self._audit_manifest()
-        valid_positions = (progress.outputs | progress.errors) - progress.stale
-        if lost_count := len(self.committer.finished_positions - valid_positions):
-            raise TableError(
-                f"another program changed or overwrote the outcomes of {lost_count} inputs in "
-                f"{redact_text(self._spec.table_uri)} during the job. Run the job again to "
-                "restore them."
-            )
+        records_by_position, parts = {record.position: record for record in records}, []
+        # An invalidation changes all versions, because the parts may be of the replaced pipeline.
+        revision = sum(table.oldest_revision for table in self.tables.values())
+        for table_mask, positions in lease.groups.items():
+            tables = [self.tables[index] for index in iterate_tables(table_mask or 1)]
+            # The inputs of replays that the manifest lacks follow its last position.
+            positions = positions[: positions.range_cardinality(0, tables[0].manifest.input_count)]
+            group = [records_by_position[position] for position in positions]
+            columns = [table.read_versions(positions) for table in tables]
+            for record, *versions in zip(group, *columns, strict=True):
+                # Tables rarely differ in it, so it stays the same when one has committed the input.
+                record.version = reduce(xor, set(versions), revision)
+            parts += [part for table in tables for part in table.parts.claim_parts(group)]
+        return parts
 
     def close(self) -> None:
         self._cleanup.close()
 
+    def _prepare_table(self, index: int, prefetch: TablePrefetch) -> None:
+        self._prepared[index] = table = prefetch.take_table()
+        spec = self._spec.select_table(index)
+        check_other_table(spec, table)
+        # Opening it makes this check too, but by then the job has created or fenced the others.
+        chain = None
+        if len(self._spec.tables) > 1 and table.log.state.metadata:
+            with suppress(TableError):  # Opening the table may repair it.
+                chain = load_chain(table.store, table.log, table.error_table.record_id)
+        if chain:
+            pipeline, options = PipelineFingerprint.from_job(spec), spec.tables[0]
+            try:
+                check_pipeline(
+                    table.log, pipeline, options.on_change, options.declared_schema, chain
+                )
+            except TableError as error:
+                raise TableError(name_table(self._spec, index, str(error))) from None
+
+    def _delete_probes(self) -> None:
+        for table in self._prepared.values():
+            table.delete_probe()
+
     def _find_duplicates(self) -> BitMap:
-        if self._duplicates is None:
-            self._duplicates = run_audit(self.manifest, self._scratch_directory, self._stop)
-        return self._duplicates.copy()
-
-    def _audit_manifest(self) -> Progress:
-        manifest, duplicates = self.manifest, self._find_duplicates() | self._extender.duplicates
-        return self.committer.compare_manifest(
-            manifest.iterate_versions, manifest.input_count, duplicates
-        )
-
-    def _identify_input(self, entry: ErrorEntry) -> ErrorEntry:
-        [record] = self.manifest.read_inputs(BitMap([entry.position]))
-        return replace(entry, input_id=record.input_id, uri=redact_uri(record.uri))
+        with self._audit_lock:
+            if self._duplicates is None:
+                directory, stop = self._context.scratch_directory, self._context.stop
+                self._duplicates = run_audit(self._manifests[0], directory, stop)
+            return self._duplicates.copy()

@@ -5,12 +5,14 @@ import logging
 import threading
 import time
 from collections.abc import Awaitable
+from functools import partial
 from typing import Any, TypeVar, assert_never
 
 from msgspec.structs import replace
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
+from headrace.coordinator.runtime.call_queue import CallQueue
 from headrace.coordinator.runtime.connections import ConnectionTable
 from headrace.coordinator.runtime.fenced_state import SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
@@ -24,17 +26,21 @@ from headrace.coordinator.runtime.table_access import (
     save_result,
     store_cancellation,
 )
+from headrace.coordinator.worker_registry import MOVE_GRACE_S, SILENCE_THRESHOLD_S
+from headrace.protocol.messages.code import GetOriginalModules
 from headrace.protocol.messages.control import RunMessage, WorkerMessage
-from headrace.protocol.messages.requests import LeaseNotice, Request, Term
+from headrace.protocol.messages.requests import AwaitUpgrade, LeaseNotice, Request, Term
 from headrace.protocol.messages.status import ROUTINE_EVENT_KINDS, LogRecord
+from headrace.protocol.release import has_other_release_installed
 from headrace.protocol.transport.endpoints import Connection
-from headrace.protocol.transport.module_relay import GetOriginalModules
 from headrace.storage.failures import OUTAGE_NOTICE
 
 logger = logging.getLogger(__name__)
 
 # How long a stopping coordinator waits for job records to be saved and tables to be closed.
 SHUTDOWN_TIMEOUT_S = 2.0
+# A worker's grace period, and the time for its last commit.
+DRAIN_TIMEOUT_S = 2 * MOVE_GRACE_S
 # How long a job's result that is stored in its table or in `--state` waits for the other.
 SECOND_COPY_TIMEOUT_S = 3.0
 LEASE_NOTICE_INTERVAL_S = 1.0
@@ -49,7 +55,7 @@ _UNSAVED_CANCELLATION = (
     "has no --state"
 )
 
-IncomingMessage = WorkerMessage | Request | Term | GetOriginalModules
+IncomingMessage = WorkerMessage | Request | Term | GetOriginalModules | AwaitUpgrade
 
 T = TypeVar("T")
 
@@ -81,10 +87,12 @@ class CoordinatorServer:
         # By run id.
         self._job_ids: dict[str, str] = {}
         self._connections = ConnectionTable(self._start_task, self._handle_event)
+        self._inbox = CallQueue()
         self._tasks: set[asyncio.Future[Any]] = set()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         for record in records:
             self._restore_cancellation(record)
+        self._last_event_s = time.monotonic()
 
     async def serve_connections(self) -> None:
         """Drive the clock until cancelled.
@@ -100,6 +108,7 @@ class CoordinatorServer:
         storage_logger.addFilter(outage_filter)
         try:
             while not self._stopped.done():
+                await self._inbox.wait_for_calls()  # A tick acts on all messages that have arrived.
                 self._handle_event(events.Tick(time.monotonic()))
                 await asyncio.wait([self._stopped], timeout=events.TICK_INTERVAL_S)
             await self._stopped
@@ -110,6 +119,15 @@ class CoordinatorServer:
             notices.cancel()
             watching.cancel()
 
+    async def drain_before_upgrade(self) -> None:
+        """If another release is being rolled out, commit what the workers are about to finish."""
+        time_s = time.monotonic()
+        self._handle_event(events.TerminationRequested(time_s, has_other_release_installed()))
+        if self.machine.is_draining:
+            logger.info("draining the workers, because another Headrace release may take over")
+        while self.machine.is_draining and time.monotonic() < time_s + DRAIN_TIMEOUT_S:
+            await asyncio.sleep(events.TICK_INTERVAL_S)
+
     async def close(self, *, ends_jobs: bool = False) -> None:
         """Close all connections and runs, and let a standby take over."""
         self._stopped.cancel()
@@ -119,25 +137,33 @@ class CoordinatorServer:
         for driver in self._drivers.values():
             self._start_task(driver.close())
         for job_id, table_uri in self.machine.list_ticket_holders() if ends_jobs else ():
-            self._start_task(save_end(job_id, table_uri))
+            self._start_task(save_end(job_id, {table_uri: 0}))
         self._start_task(self._state.release_lease())
         await asyncio.wait(self._tasks, timeout=SHUTDOWN_TIMEOUT_S)
         self._state.close()
 
     def handle_message(self, connection: Connection, message: IncomingMessage) -> None:
+        self._inbox.add_call(partial(self._apply_message, connection, message))
+
+    def handle_close(self, connection: Connection) -> None:
+        self._inbox.add_call(partial(self._remove_connection, connection))
+
+    def _apply_message(self, connection: Connection, message: IncomingMessage) -> None:
         if self._stopped.done():
             connection.close()
         elif isinstance(message, Term):
             self._exchange_terms(connection, message)
         elif isinstance(message, GetOriginalModules):
             self._connections.send_modules(connection, message.job_id)
+        elif isinstance(message, AwaitUpgrade):
+            self._handle_event(self._connections.register_waiting_worker(connection, message))
         else:
             if not isinstance(message, RunMessage) and (notice := self._build_lease_notice()):
                 connection.send(notice)
             connection_id = self._connections.identify_connection(connection, message)
             self._handle_event(events.MessageReceived(time.monotonic(), connection_id, message))
 
-    def handle_close(self, connection: Connection) -> None:
+    def _remove_connection(self, connection: Connection) -> None:
         if (connection_id := self._connections.remove_connection(connection)) is not None:
             self._handle_event(events.ConnectionClosed(time.monotonic(), connection_id))
 
@@ -196,7 +222,7 @@ class CoordinatorServer:
 
     def _handle_run_event(self, event: events.Event) -> None:
         if isinstance(event, events.RunOpened):
-            self._job_ids[event.snapshot.run_id] = event.job_id
+            self._job_ids[event.snapshots[0].run_id] = event.job_id
         if isinstance(event, events.OperationFailed) and event.is_fenced_by_same_job:
             self._start_task(self._resolve_fence(event))
         else:
@@ -212,6 +238,9 @@ class CoordinatorServer:
     def _handle_event(self, event: events.Event) -> None:
         if self._stopped.done():
             return
+        previous_s, self._last_event_s = self._last_event_s, time.monotonic()
+        if (pause_s := self._last_event_s - previous_s) >= SILENCE_THRESHOLD_S:
+            self._handle_event(events.Resumed(event.time_s, pause_s))
         try:
             for command in self.machine.handle_event(event):
                 self._execute_command(command)
@@ -243,21 +272,23 @@ class CoordinatorServer:
                 self._start_task(self._state.delete_record(number))
             case commands.LogEvent(job_id, record):
                 _log_event(job_id, record)
-            case commands.OpenRun(job_id, spec, admission):
+            case commands.OpenRun(job_id, spec, admission, is_recovered):
                 driver_class = MaintenanceDriver if spec.maintenance else RunDriver
-                driver = self._drivers[job_id] = driver_class(job_id, self._handle_run_event)
+                driver = self._drivers[job_id] = driver_class(job_id, spec, self._handle_run_event)
                 self._connections.add_job(job_id, spec)
-                self._start_task(driver.open_run(spec, admission))
+                self._start_task(driver.open_run(admission, is_recovered=is_recovered))
             case commands.Commit(job_id):
                 self._start_task(self._drivers[job_id].commit_outcomes(command))
             case commands.ExtendManifest(job_id):
                 self._start_task(self._drivers[job_id].extend_manifest(command))
-            case commands.DeleteParts(job_id, parts):
-                self._start_task(self._drivers[job_id].delete_parts(parts))
-            case commands.CheckOwnership(job_id):
-                self._start_task(self._drivers[job_id].check_ownership())
-            case commands.FinishRewrite(job_id, task_id, outcome):
-                self._drivers[job_id].worker_pool.finish_task(task_id, outcome)
+            case commands.PollSource(job_id):
+                self._start_task(self._drivers[job_id].poll_source(command))
+            case commands.DeleteParts(job_id, parts, table_index):
+                self._start_task(self._drivers[job_id].delete_parts(parts, table_index))
+            case commands.CheckOwnership(job_id, table_index):
+                self._start_task(self._drivers[job_id].check_ownership(table_index))
+            case commands.FinishRewrite(job_id, task_id, outcome, table_index):
+                self._drivers[job_id].worker_pools[table_index].finish_task(task_id, outcome)
             case commands.CompareOutputs(job_id):
                 self._start_task(self._drivers[job_id].compare_outputs(command))
             case commands.ApplyVerdict(job_id):
@@ -297,7 +328,7 @@ class CoordinatorServer:
     async def _abort_run(self, command: commands.AbortRun) -> None:
         driver = self._drivers.get(command.job_id)
         event = await driver.abort_run() if driver else events.RunAborted(0.0, command.job_id)
-        if command.table_uri and isinstance(event, events.RunAborted):
+        if command.table_uris and isinstance(event, events.RunAborted):
             event = await fence_coordinators(command, event)
         self._handle_event(replace(event, time_s=time.monotonic()))
 
@@ -305,7 +336,7 @@ class CoordinatorServer:
         """Once `record` is deleted, only the table keeps a waiting client from running the job."""
         if (status := record.final_status) and status.state == "cancelled":
             stop = self._replace_stop(record.sequence_number)
-            self._start_task(store_cancellation(status.table_uri, status, stop))
+            self._start_task(store_cancellation(status.tables, status, stop))
 
     async def _save_job(self, record: commands.JobRecord) -> None:
         error = await self._state.save_record(record)
@@ -316,13 +347,11 @@ class CoordinatorServer:
     ) -> None:
         record, status = command.record, command.record.final_status
         assert status is not None
-        if command.table_uri is None or status.state == "failed":
+        if not command.epochs or status.state == "failed":
             # Only the holder of `--state` records a failure: the job goes on under a successor.
             await state_write
-            if command.table_uri:
-                end_write = self._start_task(
-                    save_end(record.job_id, command.table_uri, command.epoch)
-                )
+            if command.epochs:
+                end_write = self._start_task(save_end(record.job_id, command.epochs))
                 await asyncio.wait([end_write], timeout=SECOND_COPY_TIMEOUT_S)
             self._handle_event(events.JobSaved(time.monotonic(), record.job_id))
             return
@@ -337,7 +366,7 @@ class CoordinatorServer:
                 # The job ends at once, but `cancel` waits until the table has the only copy.
                 stop, job_id = self._replace_stop(record.sequence_number), record.job_id
                 self._handle_event(events.JobSaved(time.monotonic(), job_id, _UNSAVED_CANCELLATION))
-                await store_cancellation(command.table_uri, status, stop)
+                await store_cancellation(command.epochs, status, stop)
                 self._handle_event(events.CancellationSaved(time.monotonic(), job_id))
                 return
             self._restore_cancellation(record)

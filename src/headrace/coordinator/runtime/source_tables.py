@@ -20,11 +20,14 @@ def check_other_table(spec: JobSpec, table: PreparedTable) -> None:
 
 
 def check_withdrawn_ids(spec: JobSpec, manifest: Manifest, input_ids: list[str]) -> None:
-    """Refuse to delete `input_ids`, which `manifest` lacks, unless its table has had them."""
+    """Refuse to delete `input_ids`, which `manifest` lacks, unless its table has had them.
+
+    `spec` has one table.
+    """
     source = spec.source
     assert isinstance(source, ResultSource)
     unknown_ids = set(input_ids).difference(manifest.withdrawn_ids)
-    if unknown_ids and spec.on_change != "reprocess":
+    if unknown_ids and spec.tables[0].on_change != "reprocess":
         raise TableError(
             f"the table has {len(unknown_ids):,} inputs that {redact_text(source.uri)} has "
             f"never had, such as {redact_input_id(min(unknown_ids))!r}, so that is another "

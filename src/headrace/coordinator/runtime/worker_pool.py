@@ -1,4 +1,4 @@
-"""Lets the table's thread wait for rewrite tasks, which the state machine leases to workers."""
+"""Lets a table's thread wait for rewrite tasks, which the state machine leases to workers."""
 
 import asyncio
 import secrets
@@ -15,8 +15,11 @@ from headrace.table.maintenance.rewrite_pools import RewriteOutcomes
 class WorkerPool:
     """`run_tasks` is a `RewritePool`. The other methods are called on the event loop."""
 
-    def __init__(self, job_id: str, handle_event: Callable[[events.Event], None]) -> None:
+    def __init__(
+        self, job_id: str, table_index: int, handle_event: Callable[[events.Event], None]
+    ) -> None:
         self._job_id = job_id
+        self._table_index = table_index
         self._handle_event = handle_event
         self._loop = asyncio.get_running_loop()
         self._condition = threading.Condition()
@@ -46,7 +49,9 @@ class WorkerPool:
 
     def _request_tasks(self, tasks: dict[str, RewriteTask]) -> None:
         if not self._is_closed:
-            self._handle_event(events.RewritesRequested(time.monotonic(), self._job_id, tasks))
+            self._handle_event(
+                events.RewritesRequested(time.monotonic(), self._job_id, tasks, self._table_index)
+            )
 
     def _wait_for_outcome(self, task_id: str) -> RewriteOutcome:
         with self._condition:

@@ -27,7 +27,7 @@ class _WorkerClass(NamedTuple):
 class JobDemand:
     job_id: str
     stages: Sequence[StageSpec]
-    priority: int = 0
+    priority: float = 0
     # The job cannot use more workers of one class than this.
     max_worker_count: float = math.inf
 

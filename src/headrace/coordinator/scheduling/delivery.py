@@ -1,7 +1,10 @@
 """Tells a worker that cannot deliver its output from an outage of the store."""
 
+from collections import defaultdict
+
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.protocol.messages.control import Heartbeat
+from headrace.protocol.stage_tree import iterate_tables
 
 # An upload shows for this long that the store works. It is less than a writer takes to stall.
 _UPLOAD_EVIDENCE_S = 20.0
@@ -12,31 +15,35 @@ _DELAY_EVIDENCE_S = 60.0
 class DeliveryMonitor:
     def __init__(self, membership: Membership) -> None:
         self._membership = membership
-        # By worker id: the time of its latest upload, and of its latest report of a late one.
-        self._upload_times_s: dict[str, float] = {}
+        # By table index and worker id: the time of the latest upload.
+        self._upload_times_s: defaultdict[int, dict[str, float]] = defaultdict(dict)
+        # By worker id: the time of its latest report of a late one.
         self._delay_times_s: dict[str, float] = {}
 
-    def record_upload(self, worker_id: str, time_s: float) -> None:
-        self._upload_times_s[worker_id] = time_s
+    def record_upload(self, worker_id: str, table_index: int, time_s: float) -> None:
+        self._upload_times_s[table_index][worker_id] = time_s
 
     def remove_worker(self, worker_id: str) -> None:
-        self._upload_times_s.pop(worker_id, None)
-        self._delay_times_s.pop(worker_id, None)
+        for times_s in (self._delay_times_s, *self._upload_times_s.values()):
+            times_s.pop(worker_id, None)
 
     def find_fault(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> str | None:
         """Record `heartbeat`, and return why its worker must be excluded, if it must.
 
-        At least as many writers must be delivering as are late, and the workers that are not late
-        must be able to run all stages.
+        At least as many writers must be delivering to each table as are late, and the workers that
+        are not late must be able to run all stages.
         """
         if heartbeat.is_writer_stalled or heartbeat.overdue_upload_s:
             self._delay_times_s[worker_id] = time_s
         if not (heartbeat.undelivered_s and worker_id in self._membership.workers):
             return None
         late_ids = _select_recent(self._delay_times_s, time_s - _DELAY_EVIDENCE_S) | {worker_id}
-        delivering_ids = _select_recent(self._upload_times_s, time_s - _UPLOAD_EVIDENCE_S)
-        if len(delivering_ids - late_ids) < len(late_ids) or any(
-            ids.keys() <= late_ids for ids in self._membership.workers_by_stage
+        membership, start_s = self._membership, time_s - _UPLOAD_EVIDENCE_S
+        if any(
+            len(_select_recent(self._upload_times_s[index], start_s) - late_ids) < len(late_ids)
+            for index in iterate_tables(membership.table_mask or membership.tree.table_mask)
+        ) or any(
+            membership.workers_by_stage[i].keys() <= late_ids for i in membership.needed_indexes
         ):
             return None
         resource = "its disk" if heartbeat.awaits_disk else "its connection to the output store"

@@ -17,11 +17,11 @@ class OutsideVoters(NamedTuple):
     # They are idle, move between jobs, or are expected to reconnect.
     unassigned_count: int = 0
     # They serve other jobs.
-    busy_count: int = 0
+    busy_ids: Sequence[str] = ()
 
     @property
     def total_count(self) -> int:
-        return self.unassigned_count + self.busy_count
+        return self.unassigned_count + len(self.busy_ids)
 
 
 @dataclass(frozen=True, slots=True)

@@ -45,6 +45,11 @@ class Exclusions:
             expiry_s = min(exclusion.expiry_s, time_s + _MIN_DURATION_S)
             self._exclusions[worker_id] = exclusion._replace(expiry_s=expiry_s)
 
+    def revoke_exclusion(self, worker_id: str) -> None:
+        """Let an exclusion whose fault was disproved expire at once, and prolong no later one."""
+        if exclusion := self._exclusions.get(worker_id):
+            self._exclusions[worker_id] = exclusion._replace(expiry_s=-math.inf)
+
     def cancel_expiry(self, worker_id: str) -> None:
         """A fault of the job fails it once all workers have had it, so none may return."""
         self._exclusions[worker_id] = self._exclusions[worker_id]._replace(expiry_s=math.inf)

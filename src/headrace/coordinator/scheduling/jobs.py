@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -20,9 +20,10 @@ from headrace.coordinator.commands import (
     SendMessage,
 )
 from headrace.coordinator.history import EventHistory
-from headrace.coordinator.logs import LogRing, redact_and_truncate
+from headrace.coordinator.logs import LogRing, contains_uri, redact_and_truncate
 from headrace.coordinator.scheduling.electorate import Electorate
 from headrace.coordinator.scheduling.exclusions import Exclusions
+from headrace.coordinator.silence import describe_silence
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.job import JobSpec, StageSpec
 from headrace.protocol.messages.requests import (
@@ -33,7 +34,13 @@ from headrace.protocol.messages.requests import (
     find_size_error,
 )
 from headrace.protocol.messages.source import MAX_PINNED_BYTES, ManifestSource
-from headrace.protocol.messages.status import ROUTINE_EVENT_KINDS, JobState, JobStatus, LogRecord
+from headrace.protocol.messages.status import (
+    ROUTINE_EVENT_KINDS,
+    JobState,
+    JobStatus,
+    LogRecord,
+    TableStatus,
+)
 
 MAX_ENDED_JOB_COUNT = 100
 HISTORY_SAVE_INTERVAL_S = 5.0
@@ -47,6 +54,7 @@ NOTICE_DELAY_S, _NOTICE_INTERVAL_S = 3.0, 60.0
 _RETRY_TIMEOUT_S = 5.0
 
 _SAVING_RESULT = "waiting for --state, to save the job's result"
+_INSTALLING = "the workers are installing the job's requirements"
 _READING_TABLE = "reading the manifest and the state of the table"
 
 
@@ -92,14 +100,14 @@ class Job:
     effective_priority: int = 0
     # It is the earliest job of the highest priority that can run, and so gets workers first.
     is_first: bool = True
-    # The epoch with which this coordinator has opened the table.
-    epoch: int = 0
+    # By table index: the epoch with which this coordinator has opened the table.
+    epochs: dict[int, int] = field(default_factory=dict)
     # Workers may still be running the job for a previous coordinator.
     is_recovered: bool = False
     recovery_end_s: float = 0.0
     reopen_count: int = 0
-    # How many of those followed the replacement of a column's type.
-    retype_count: int = 0
+    # By table index: how often a column's type was replaced, which also opens the tables again.
+    retype_counts: Counter[int] = field(default_factory=Counter)
     # Why the job gets no worker, or "" if it does.
     wait_reason: str = ""
     exclusions: Exclusions = field(default_factory=Exclusions)
@@ -119,16 +127,25 @@ class Job:
         return self.status.job_id
 
     @property
-    def table_uri(self) -> str:
-        return self.get_spec().table_uri
+    def table_uris(self) -> list[str]:
+        return [table.uri for table in self.get_spec().tables]
 
     @property
     def has_started(self) -> bool:
         return self.history.event_counts["job_started"] > 0
 
     @property
-    def ticket(self) -> int:
-        return self.admission.ticket if self.admission else 0
+    def has_tickets(self) -> bool:
+        return bool(self.admission and self.admission.ticket)
+
+    @property
+    def tickets(self) -> list[int]:
+        """By table index. They are 0 if the job has none."""
+        return (
+            self.admission.tickets
+            if self.admission and self.has_tickets
+            else [0] * len(self.table_uris)
+        )
 
     @property
     def can_open(self) -> bool:
@@ -145,9 +162,13 @@ class Job:
         assert self.spec is not None
         return self.spec
 
+    def list_epochs(self) -> list[int]:
+        """Return the epoch of each table, or 0 for one that this coordinator has not opened."""
+        return [self.epochs.get(index, 0) for index in range(len(self.table_uris))]
+
     def is_named_in(self, message: str) -> bool:
-        uris = [self.status.table_uri, *self.manifest_uris]
-        return any(re.search(re.escape(uri) + r"(?![\w.-])", message) for uri in uris)
+        uris = [*self.status.tables, *self.manifest_uris]
+        return any(contains_uri(message, uri) for uri in uris)
 
     def has_spare_worker(self, stage: StageSpec) -> bool:
         return self.find_spare_budget(stage) > 0
@@ -164,7 +185,13 @@ class Job:
         incidents = self.history.list_incidents()
         if not status.has_ended:
             wait_reason = self.wait_reason if self.admission else _READING_TABLE
-            message = "; ".join(item.text for item in incidents) or wait_reason or status.message
+            causes = [item.text for item in incidents if item.kind != "stage_unresponsive"]
+            silences = [describe_silence(s.name, s.silent_s) for s in status.stages if s.silent_s]
+            message = "; ".join(causes) or wait_reason or status.message
+            message = "; ".join(filter(None, [message, *silences]))
+            if self.spec.requirements and status.worker_count and not message:
+                has_executors = any(stage.executor_count for stage in status.stages)
+                message = "" if has_executors or status.committed_count else _INSTALLING
             status = replace(status, message=message)
         return replace(
             status,
@@ -186,7 +213,7 @@ class JobQueue:
         self.jobs: dict[str, Job] = {}
         self.unfinished_jobs: dict[str, Job] = {}
         # The table URIs of the jobs whose end is not saved yet, by job id.
-        self.ending_table_uris: dict[str, str] = {}
+        self.ending_table_uris: dict[str, list[str]] = {}
         # The ids of the other ended jobs, in the order of their end.
         self._ended_ids: deque[str] = deque()
         self._outbox = outbox
@@ -233,7 +260,8 @@ class JobQueue:
 
     def end_job(self, job: Job, state: JobState, message: str, time_s: float) -> None:
         """End the job. Clients see that once it is saved."""
-        previous_state, table_uri = job.status.state, job.table_uri
+        previous_state = job.status.state
+        epochs = dict(zip(job.table_uris, job.list_epochs(), strict=True))
         job.set_state(state, message)
         job.history.close()
         job.history.record_event(
@@ -245,11 +273,11 @@ class JobQueue:
         )
         job.spec = job.fill_status = None
         del self.unfinished_jobs[job.job_id]
-        self.ending_table_uris[job.job_id] = table_uri
+        self.ending_table_uris[job.job_id] = list(epochs)
         history = job.history.take_snapshot()
         record = JobRecord(job.sequence_number, job.job_id, None, job.status, history)
-        is_stored = job.ticket or (job.admission and state != "failed")
-        command = SaveJob(record, table_uri if is_stored else None, job.epoch)
+        is_stored = job.has_tickets or (job.admission and state != "failed")
+        command = SaveJob(record, epochs if is_stored else {})
         job.admission = job.admission and replace(job.admission, manifest_files=[])
         self._save_record(job, command, time_s)
 
@@ -342,8 +370,14 @@ class JobQueue:
         job_id, spec, status = record.job_id, record.spec, record.final_status
         if status is None:
             assert spec is not None
-            uri = redact_and_truncate(spec.table_uri)
-            status = JobStatus(job_id=job_id, state="queued", table_uri=uri, priority=spec.priority)
+            uris = [redact_and_truncate(table.uri) for table in spec.tables]
+            status = JobStatus(
+                job_id=job_id,
+                state="queued",
+                table_uri=uris[0],
+                table_statuses=dict.fromkeys(uris, TableStatus()),
+                priority=spec.priority,
+            )
         logs = LogRing(self._get_unix_time_s)
         emit_log = partial(self._log_event, job_id, logs)
         history = EventHistory(self._get_unix_time_s, emit_log, record.history)
@@ -376,6 +410,10 @@ def find_spec_error(spec: JobSpec) -> str | None:
         return f"stage names must be unique, but they are {names}"
     if spec.limit is not None and spec.limit < 0:
         return f"limit={spec.limit} must not be negative"
-    if spec.max_error_rate is not None and not 0 <= spec.max_error_rate <= 1:
-        return f"max_error_rate={spec.max_error_rate} must be between 0 and 1"
-    return find_size_error(spec)
+    uris = [redact_and_truncate(table.uri) for table in spec.tables]
+    if len(set(uris)) != max(len(spec.stages[-1].leaf_indexes), 1) or len(set(uris)) < len(uris):
+        return f"each branch needs a table of its own, but the tables are {uris}"
+    for table in spec.tables:
+        if table.max_error_rate is not None and not 0 <= table.max_error_rate <= 1:
+            return f"max_error_rate={table.max_error_rate} must be between 0 and 1"
+    return spec.find_watch_error() or find_size_error(spec)

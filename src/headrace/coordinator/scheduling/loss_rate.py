@@ -14,6 +14,11 @@ class LossRate:
         self._loss_count = self._worker_s = 0.0
         self._time_s: float | None = None
 
+    @property
+    def lifetime_s(self) -> float:
+        """The mean lifetime of a worker, or infinity without a loss."""
+        return self._worker_s / self._loss_count if self._loss_count else math.inf
+
     def record_loss(self) -> None:
         self._loss_count += 1
 
@@ -26,6 +31,5 @@ class LossRate:
 
     def compute_max_bundle_age(self) -> float:
         """Return a power of two or infinity, because every worker is told when the age changes."""
-        lifetime_s = self._worker_s / self._loss_count if self._loss_count else math.inf
-        age_s = 2 * _MAX_LOST_SHARE * lifetime_s
+        age_s = 2 * _MAX_LOST_SHARE * self.lifetime_s
         return 2.0 ** round(math.log2(max(1.0, age_s))) if age_s < _TIME_CONSTANT_S else math.inf

@@ -1,18 +1,34 @@
 """The workers that take new work in a run, indexed by the stages that they can run."""
 
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
+from headrace.protocol.stage_tree import StageTree
 
 
 class Membership:
-    """Connected workers that are neither draining nor excluded."""
+    """Connected workers that are neither draining nor excluded.
+
+    Attributes:
+        table_mask: The tables for which inputs may still run.
+        needed_indexes: Their stages, and the write stage. No other stage needs a worker.
+    """
 
     def __init__(self, stages: list[StageSpec]) -> None:
         self.stages = stages
+        self.tree = StageTree(stages)
+        self.set_tables(self.tree.table_mask)
         self.workers: dict[str, WorkerSpec] = {}
         self.workers_by_stage: list[dict[str, WorkerSpec]] = [{} for _ in stages]
         # Those that run only replays, because they have yet to match the table's rows.
         self.candidate_ids: set[str] = set()
         self._sorted_by_budget: dict[int, list[WorkerSpec]] = {}
+
+    @property
+    def needed_stages(self) -> list[StageSpec]:
+        return [self.stages[index] for index in self.needed_indexes]
+
+    def set_tables(self, table_mask: int) -> None:
+        self.table_mask = table_mask
+        self.needed_indexes = self.tree.list_stages(table_mask) or [self.tree.write_index]
 
     def add_worker(self, spec: WorkerSpec) -> None:
         self.workers[spec.worker_id] = spec
@@ -43,9 +59,15 @@ class Membership:
         return self._sorted_by_budget[stage_index]
 
     def list_unserved_stages(self) -> list[StageSpec]:
-        """Return the stages that no worker can run."""
-        pairs = zip(self.stages, self.workers_by_stage, strict=True)
-        return [stage for stage, workers in pairs if not workers]
+        """Return the needed stages that no worker can run."""
+        return [self.stages[i] for i in self.needed_indexes if not self.workers_by_stage[i]]
+
+    def describe_wait(self, unserved_stages: list[StageSpec]) -> str:
+        if self.workers:
+            return describe_unserved_stage(unserved_stages[0])
+        names = sorted({name for stage in unserved_stages for name in stage.resources})
+        needs = f"; the stages need --resource {', '.join(names)}" if names else ""
+        return f"waiting for a worker to connect{needs}"
 
 
 def describe_unserved_stage(stage: StageSpec) -> str:

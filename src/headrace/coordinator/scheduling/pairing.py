@@ -16,11 +16,15 @@ from headrace.coordinator.scheduling.loss_rate import LossRate
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.routes import Routes, fill_routes, trim_routes
 from headrace.protocol.messages.control import AssignPeers, Heartbeat, Peer
-from headrace.protocol.messages.segment import find_reordered_indexes
+from headrace.protocol.messages.parts import PART_S
 
 RING_NEIGHBOR_COUNT = 3
 STAGE_FAN_OUT = 3
 MAX_PEER_COUNT = 8
+# The parts of a long input are small rows that each occupy a core for many seconds.
+MIN_PART_PEER_COUNT, MAX_PART_PEER_COUNT = 4, 64
+# The loss of any peer discards the running parts on all. Losses should be this far apart.
+_MIN_LOSS_INTERVAL_S = 3 * PART_S
 UNREACHABLE_TIMEOUT_S = 30.0
 DYNAMIC_PAIR_TIMEOUT_S = 5.0
 # An update visits every worker. A larger cluster waits in proportion to its size between updates,
@@ -37,7 +41,7 @@ class Pairing:
     def __init__(
         self, run_id: str, membership: Membership, limits: CallLimits, outbox: Outbox
     ) -> None:
-        self.schema: str | None = None
+        self.schemas: tuple[str | None, ...] = ()
         self._transient_errors: dict[str, list[str]] = {}
         self.draining_ids: set[str] = set()
         self.loss_rate = LossRate()
@@ -46,18 +50,14 @@ class Pairing:
         self._membership = membership
         self._outbox = outbox
         # Rows reach the first stage by lease and the last through `writer`, never through peers.
-        self._routes: dict[int, Routes] = {
-            stage_index: {} for stage_index in range(1, len(membership.stages) - 1)
-        }
+        self._routes: dict[int, Routes] = {}
         self._writers: Routes = {}
         # Writers whose own inputs go to another writer, because a later stage cannot reach them.
         self.unreachable_writer_ids: set[str] = set()
         # The same, because they cannot reach the store. Without rows they report no stall.
         self._stalled_holder_ids: set[str] = set()
         # For each stage that needs all rows of an attempt on one worker.
-        self._hosts: dict[int, Routes] = {
-            stage_index: {} for stage_index in find_reordered_indexes(membership.stages)
-        }
+        self._hosts: dict[int, Routes] = {}
         self._heartbeats: dict[str, Heartbeat] = {}
         # Both map a worker to other workers and the times at which these entries expire.
         self._unreachable: dict[str, dict[str, float]] = {}
@@ -159,7 +159,7 @@ class Pairing:
                 max_age_s,
                 hosts={index: peers[ids[0]] if ids else None for index, ids in host_ids.items()},
                 call_limits=self._limits.get_limits(worker_id),
-                schema=self.schema,
+                schemas=self.schemas,
                 draining_writer_id=previous_id if previous_id in self.draining_ids else None,
                 transient_errors=self._transient_errors,
                 disabled_indexes=self._limits.get_disabled_indexes(worker_id),
@@ -206,17 +206,25 @@ class Pairing:
         return {key: None for key in admitted_ids if self._limits.has_share(key, stage_index)}
 
     def _update_hosts(self) -> None:
-        for stage_index, previous in self._hosts.items():
+        membership, previous_hosts, self._hosts = self._membership, self._hosts, {}
+        needed_indexes = membership.needed_indexes
+        for stage_index in filter(
+            needed_indexes.__contains__, membership.tree.list_reordered_stages()
+        ):
+            previous = previous_hosts.get(stage_index, {})
             consumers = self._list_consumers(stage_index)
-            holder_ids = self._membership.workers_by_stage[0].keys() - consumers
+            holder_ids = membership.workers_by_stage[0].keys() - consumers
             hosts = self._hosts[stage_index] = {k: previous.get(k, []) for k in sorted(holder_ids)}
             trim_routes(hosts, consumers, 1)
             fill_routes(hosts, consumers, 1, self._get_unreachable)
 
     def _update_routes(self) -> None:
-        for stage_index, previous in self._routes.items():
+        membership, previous_routes, self._routes = self._membership, self._routes, {}
+        for stage_index in membership.needed_indexes[1:-1]:
+            previous = previous_routes.get(stage_index, {})
             consumers = self._list_consumers(stage_index)
-            producer_ids = self._membership.workers_by_stage[stage_index - 1].keys() - consumers
+            parent_index = membership.tree.get_parent(stage_index)
+            producer_ids = membership.workers_by_stage[parent_index].keys() - consumers
             routes = {key: previous.get(key, []) for key in sorted(producer_ids)}
             if routes:
                 covering_fan_out = math.ceil(len(consumers) / len(routes))
@@ -235,6 +243,10 @@ class Pairing:
         if stalled_ids >= writers.keys():
             stalled_ids.clear()
 
+        membership = self._membership
+        leaf_indexes = set(membership.tree.leaf_indexes).intersection(membership.needed_indexes)
+        leaf_hosts = [membership.workers_by_stage[index] for index in leaf_indexes]
+
         def get_avoided(worker_id: str) -> set[str]:
             if not self._unreachable:
                 return stalled_ids | {worker_id}
@@ -244,7 +256,7 @@ class Pairing:
                 sender_ids.update(*[routes.get(key, ()) for key in sender_ids])
             if writers.keys() <= {worker_id}.union(*map(self._get_unreachable, sender_ids)):
                 # The others have only segments without rows, which their peers can forward.
-                sender_ids.intersection_update(*self._membership.workers_by_stage[-2:-1])
+                sender_ids = {key for key in sender_ids if any(key in ids for ids in leaf_hosts)}
             return stalled_ids.union([worker_id], *map(self._get_unreachable, sender_ids))
 
         redirected_ids = {
@@ -288,13 +300,21 @@ class Pairing:
             surpluses = {key: item.surplus_rate for key, item in reports if item.surplus_rate}
             deficits = {key: item.deficit_rate for key, item in reports if item.deficit_rate}
             if surpluses and deficits:
-                self._match_rates(surpluses, deficits, peer_ids, time_s + DYNAMIC_PAIR_TIMEOUT_S)
+                is_splittable = self._membership.stages[index].is_splittable
+                max_count = self._compute_part_peer_limit() if is_splittable else MAX_PEER_COUNT
+                expiry_time_s = time_s + DYNAMIC_PAIR_TIMEOUT_S
+                self._match_rates(surpluses, deficits, peer_ids, max_count, expiry_time_s)
+
+    def _compute_part_peer_limit(self) -> int:
+        peer_count = min(self.loss_rate.lifetime_s / _MIN_LOSS_INTERVAL_S, MAX_PART_PEER_COUNT)
+        return max(MIN_PART_PEER_COUNT, int(peer_count))
 
     def _match_rates(
         self,
         surpluses: dict[str, float],
         deficits: dict[str, float],
         peer_ids: dict[str, set[str]],
+        max_consumer_count: int,
         expiry_time_s: float,
     ) -> None:
         """Let the existing pairs carry what they can, then pair the largest remainders."""
@@ -316,7 +336,7 @@ class Pairing:
         for consumer_id in sorted(deficits, key=lambda key: (-deficits[key], key)):
             for _ in range(MAX_PEER_COUNT - link_counts[consumer_id]):
                 while producers and (
-                    not surpluses[producers[0]] or len(peer_ids[producers[0]]) >= MAX_PEER_COUNT
+                    not surpluses[producers[0]] or len(peer_ids[producers[0]]) >= max_consumer_count
                 ):
                     producers.popleft()
                 if not (producers and deficits[consumer_id]):

@@ -28,12 +28,14 @@ from headrace.protocol.messages.control import (
 from headrace.protocol.messages.job import WorkerSpec
 
 MAX_LEASE_COUNT = 8192
-# Lost inputs are spread over up to this many workers, so that they all start within seconds.
+# The inputs of one loss are spread over up to this many workers, so that all start within seconds.
 RECOVERY_WORKER_COUNT = 64
 _RETRY_CANDIDATE_COUNT = 8
 REVOCATION_TIMEOUT_S = 1.0
 # Counted from when the bundles that were open at the start of the ending have closed.
 SPECULATION_DELAY_S = 0.5
+# A search for copies visits every worker, so a large cluster makes fewer than one per tick.
+SPECULATION_INTERVAL_PER_WORKER_S = 0.001
 # Every change of `is_ending` is sent to all workers, so it outlasts its condition by this long.
 ENDING_HYSTERESIS_S = 1.0
 
@@ -69,13 +71,15 @@ class Scheduler:
         # Lost inputs that are due a lease, and those that have had it but have no outcome yet.
         self._lost = BitMap()
         self._recovering = BitMap()
+        # How many losses have added to `_lost`.
+        self._loss_count = 0
         self._waiting_positions: dict[str, BitMap] = {}
         self.isolating_ids: set[str] = set()
         self.max_lease_count = MAX_LEASE_COUNT
         # Returns whether a worker can find new inputs, and so takes none from another worker.
         self.has_own_supply: Callable[[str], bool] = lambda _: False
         self._ending_start_s = math.inf
-        self._ending_expiry_s = -math.inf
+        self._ending_expiry_s = self._next_speculation_s = -math.inf
 
     @property
     def is_ending(self) -> bool:
@@ -168,9 +172,11 @@ class Scheduler:
     def record_request(self, worker_id: str, request: RequestLease) -> None:
         self._demand.update_worker(worker_id, request.unstarted_count, request.count)
 
-    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat) -> None:
+    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
         if len(heartbeat.stages) == len(self._membership.stages):
-            self._speculator.record_heartbeat(worker_id, heartbeat, is_ending=self.is_ending)
+            self._speculator.record_heartbeat(
+                worker_id, heartbeat, time_s, is_ending=self.is_ending
+            )
         self._demand.update_worker(worker_id, heartbeat.unstarted_count)
         # Otherwise it would take back, by revocation, the copies of its own inputs.
         self._demand.set_suspended(worker_id, "stall", heartbeat.is_writer_stalled)
@@ -208,6 +214,7 @@ class Scheduler:
             self._lost |= released & self._recovering
         if is_lost:
             self._lost |= released - waiting
+            self._loss_count += 1
         elif revocation := self._end_revocation(worker_id):
             has_more = returned_count >= revocation.count
             self._demand.update_worker(worker_id, revocation.remaining_count if has_more else 0)
@@ -220,6 +227,12 @@ class Scheduler:
         if positions := self._leases.get_positions(worker_id).copy():
             self._outbox.send_message(worker_id, CancelInputs(self._run_id, positions))
             self.return_inputs(worker_id, positions, is_lost=True)
+
+    def restart_inputs(self, positions: BitMap) -> None:
+        """Cancel and requeue the attempts at `positions`, which may still run for other tables."""
+        for worker_id, held in self._leases.find_holders(positions).items():
+            self._outbox.send_message(worker_id, CancelInputs(self._run_id, held))
+            self.return_inputs(worker_id, held, is_lost=False)
 
     def lease_oversized_input(self, worker_id: str, position: int, options: AttemptOptions) -> None:
         """Lease a released input to a worker, which gets no other inputs while it holds that."""
@@ -264,15 +277,18 @@ class Scheduler:
         worker_id: str,
         group_id: int,
         positions: BitMap,
+        table_mask: int,
         role: CanaryRole,
         options: AttemptOptions | None = None,
     ) -> None:
-        """Send inputs that have an outcome, and therefore no lease."""
+        """Send inputs that have an outcome in the tables of `table_mask`, and so need no lease."""
         self._demand.record_retry(worker_id)
         message = StartCanaries(self._run_id, group_id, positions, role, options)
         self._outbox.send_message(worker_id, message)
         spec, is_repetition = self._membership.workers[worker_id], role not in ("canary", "replay")
-        self._outbox.send_lease(spec, self._run_id, positions, is_repetition=is_repetition)
+        self._outbox.send_lease(
+            spec, self._run_id, positions, table_mask=table_mask, is_repetition=is_repetition
+        )
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Record outcomes, and cancel them on every holder but `writer_id`."""
@@ -301,7 +317,11 @@ class Scheduler:
     def handle_tick(self, time_s: float) -> None:
         self._speculator.advance_clock(time_s)
         bundle_age_s = compute_min_bundle_age(len(self._membership.workers), is_ending=True)
-        if time_s >= self._ending_start_s + bundle_age_s + SPECULATION_DELAY_S:
+        start_s = self._ending_start_s + bundle_age_s + SPECULATION_DELAY_S
+        if time_s >= max(start_s, self._next_speculation_s):
+            self._next_speculation_s = (
+                time_s + SPECULATION_INTERVAL_PER_WORKER_S * self.holder_count
+            )
             self._lease_copies()
         for worker_id, positions in self._speculator.take_stuck_suspects().items():
             self._outbox.send_message(worker_id, CancelInputs(self._run_id, positions))
@@ -327,8 +347,11 @@ class Scheduler:
         """Lease lost inputs to healthy workers, which start them before their backlogs."""
         positions, self._lost = self._lost & self._leases.available, BitMap()
         self._recovering |= positions
-        candidates = self._demand.list_successful_workers(RECOVERY_WORKER_COUNT)
+        max_count, self._loss_count = RECOVERY_WORKER_COUNT * max(self._loss_count, 1), 0
+        candidates = self._demand.list_successful_workers(max_count)
         worker_ids = list(filterfalse(self._speculator.is_silent, candidates))
+        # Workers often fail together, and a second loss would make these inputs suspects.
+        worker_ids = list(filterfalse(self._speculator.is_overdue, worker_ids)) or worker_ids
         for index, worker_id in enumerate(worker_ids[: len(positions)]):
             share = positions[index :: len(worker_ids)][: self.max_lease_count]
             self.retry_inputs(worker_id, share, "recovered")

@@ -42,6 +42,8 @@ class _Progress:
 
     heartbeat_s: float
     progress_s: float
+    # The event time of `heartbeat`. The other clock runs slow while the coordinator is busy.
+    arrival_s: float = -math.inf
     is_idle: bool = False
     total: float = 0.0
     heartbeat: Heartbeat | None = None
@@ -62,6 +64,7 @@ class Speculator:
         # A clock that excludes pauses of the coordinator.
         self._now_s, self._last_tick_s = 0.0, -math.inf
         self._cluster_progress_s = 0.0
+        self._latest_arrival_s = -math.inf
         self._workers: dict[str, _Progress] = {}
         self._copy_counts = PositionCounter()
         self._backoffs: list[tuple[float, BitMap]] = []
@@ -78,7 +81,9 @@ class Speculator:
         self._now_s += min(time_s - self._last_tick_s, _MAX_TICK_S)
         self._last_tick_s = time_s
 
-    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, *, is_ending: bool) -> None:
+    def record_heartbeat(
+        self, worker_id: str, heartbeat: Heartbeat, time_s: float, *, is_ending: bool
+    ) -> None:
         total = sum([report.counters.output_rows for report in heartbeat.stages], 0.0)
         # A copy of a call that waits for a service would only take its share of a quota.
         counters = [heartbeat.stages[index].counters for index in self._user_indexes]
@@ -86,6 +91,7 @@ class Speculator:
         if (worker := self._workers.get(worker_id)) is None:
             return
         worker.heartbeat, worker.heartbeat_s = heartbeat, self._now_s
+        worker.arrival_s = self._latest_arrival_s = time_s
         if total != worker.total or heartbeat.is_flushing:
             worker.total = total
             worker.progress_s = self._cluster_progress_s = self._now_s
@@ -104,6 +110,11 @@ class Speculator:
 
     def is_silent(self, worker_id: str) -> bool:
         return self._has_timed_out(self._workers[worker_id].heartbeat_s)
+
+    def is_overdue(self, worker_id: str) -> bool:
+        """Return whether its heartbeat is an interval older than the cluster's latest one."""
+        interval_s = compute_heartbeat_interval(len(self._membership.workers))
+        return self._workers[worker_id].arrival_s + interval_s < self._latest_arrival_s
 
     def take_stuck_suspects(self) -> dict[str, BitMap]:
         """Return the exclusive inputs to take from holders without progress. None is copied."""
@@ -166,9 +177,10 @@ class Speculator:
 
     def _has_idle_capacity(self, worker_id: str) -> bool:
         """Return whether the worker is idle, and so is a worker of each stage that it lacks."""
+        membership = self._membership
         return self.is_idle(worker_id) and all(
             worker_id in workers or any(map(self.is_idle, workers))
-            for workers in self._membership.workers_by_stage
+            for workers in map(membership.workers_by_stage.__getitem__, membership.needed_indexes)
         )
 
     def _estimate_row_costs(self, worker_ids: list[str]) -> dict[int, float]:

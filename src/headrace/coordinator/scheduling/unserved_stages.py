@@ -1,4 +1,7 @@
-"""Decides when a job fails because no worker can run one of its stages."""
+"""Decides when a job fails because faults have excluded the last worker of one of its stages.
+
+A stage that no worker offers to run fails no job, since an autoscaler may be starting one.
+"""
 
 import math
 from collections.abc import Callable
@@ -6,13 +9,11 @@ from itertools import filterfalse
 from typing import NamedTuple
 
 from headrace.coordinator.scheduling.jobs import Job
-from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
+from headrace.coordinator.scheduling.membership import Membership
 from headrace.protocol.messages.control import Heartbeat
 from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
 
-# A new job fails if workers are connected for this long and none was ever able to run a stage.
-UNSERVED_STAGE_TIMEOUT_S = 30.0
 # One retry adds at most this to an outage. In a longer time, the stage may have worked again.
 _MAX_RETRY_S = 120.0
 
@@ -34,16 +35,8 @@ class UnservedStages:
         self._expects_worker = expects_worker
         # The faults that have yet to be checked for having excluded a stage's last worker.
         self._faults: list[_Fault] = []
-        self._never_served_stages = [] if job.is_recovered else membership.stages
-        self._deadline_s = math.inf
         # Since the latest recovery: for how long retries have failed, and the last failure.
         self._outage_s, self._failure_s = 0.0, math.inf
-
-    def add_worker(self, spec: WorkerSpec, time_s: float) -> None:
-        """Call it before the worker joins the membership."""
-        if not self._membership.workers:
-            self._deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
-        self._never_served_stages = list(filterfalse(spec.can_run, self._never_served_stages))
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> None:
         working_indexes = self._job.exclusions.working_indexes
@@ -51,9 +44,9 @@ class UnservedStages:
             reports = enumerate(heartbeat.stages[:-1])
             working_indexes.update(index for index, item in reports if item.counters.output_rows)
 
-    def record_output(self, time_s: float) -> None:
-        """Note that all stages have worked, because rows have become durable."""
-        self._job.exclusions.working_indexes.update(range(len(self._membership.stages)))
+    def record_output(self, table_index: int, time_s: float) -> None:
+        """Note that all stages of a table have worked, because rows have become durable."""
+        self._job.exclusions.working_indexes.update(self._membership.tree.get_path(table_index))
         # A fault that one input causes recurs in every retry, after the outputs of a few others.
         if time_s > self._failure_s + _MAX_RETRY_S:
             self._outage_s, self._failure_s = 0.0, math.inf
@@ -82,17 +75,4 @@ class UnservedStages:
             if self._outage_s >= OUTAGE_TIMEOUT_S:
                 duration = f"retries have failed for {self._outage_s:.0f} s"
                 return f"{fault.message} ({problem} {stage.name!r}, and {duration})"
-        return None
-
-    def find_missing_stage(self, time_s: float) -> str | None:
-        """Return the job's failure if no worker has had what one of its stages needs."""
-        has_spare_worker = self._job.has_spare_worker
-        if all(map(has_spare_worker, self._never_served_stages)):
-            self._deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
-        if self._never_served_stages and time_s >= self._deadline_s:
-            # A worker of another job counts for good, also while it restarts.
-            stages = list(filterfalse(has_spare_worker, self._never_served_stages))
-            self._never_served_stages = stages
-            if stages and self._membership.workers:
-                return describe_unserved_stage(stages[0])
         return None

@@ -92,8 +92,8 @@ class WorkerLimit:
 
     def _estimate_worker_count(self, limiting_index: int, busy_counts: list[float]) -> int:
         worker_count = 0.0
-        for index, stage in enumerate(self._membership.stages):
-            executor_count = _HEADROOM * busy_counts[index]
+        for index in self._membership.needed_indexes:
+            stage, executor_count = self._membership.stages[index], _HEADROOM * busy_counts[index]
             if index == limiting_index:
                 assert stage.max_concurrency is not None
                 executor_count = stage.max_concurrency / (

@@ -4,13 +4,12 @@ import { findElement, renderList, setBadge, setBar, setFields } from "./dom.js";
 import {
   formatCount, formatDuration, formatRatio, formatResources, formatShare, formatSize, formatTime,
 } from "./format.js";
+import { countWork, listTables, renderProgress, renderTables } from "./tables.js";
 
 const FREQUENT_EVENT_KINDS = ["worker_joined", "worker_moved"];
 
 const hasEnded = (job) => ["succeeded", "failed", "cancelled"].includes(job.state);
 const getDisplayedState = (job) => (job.is_waiting ? "waiting" : job.state);
-// Skipped inputs, and those beyond a limit, are no part of this job's work.
-const countWork = (job) => job.committed_count + job.error_count + job.remaining_count;
 
 function formatProgress(job) {
   if (!countWork(job)) return job.state === "succeeded" ? "100%" : "–";
@@ -41,7 +40,7 @@ export function renderOverview(jobs, selectedJob) {
       errors: formatCount(job.error_count),
       workers: hasEnded(job) ? "–" : formatCount(job.worker_count),
       priority: String(job.priority),
-      table: job.table_uri,
+      table: listTables(job).map(({ uri }) => uri).join(", "),
     });
   });
 }
@@ -78,11 +77,12 @@ export function renderJob(job) {
   ];
   document.title = `${formatProgress(job)} ${getDisplayedState(job)} · Headrace`;
   setBadge(findElement("#job-state"), getDisplayedState(job));
-  const counts = [job.committed_count, job.error_count];
-  setBar(findElement("#progress"), counts.map((count) => count / Math.max(workCount, 1)));
+  renderProgress(findElement("#progress"), job);
+  const tables = listTables(job);
+  renderTables(tables);
   setFields(findElement("#job"), {
     title: `Job ${job.job_id}`,
-    table: job.table_uri,
+    table: tables.length > 1 ? `${tables.length} tables` : job.table_uri,
     progress: progress.filter(Boolean).join(" · "),
     message: job.message,
     bottleneck: job.bottleneck,
@@ -91,14 +91,17 @@ export function renderJob(job) {
     (element, [name, value]) => setFields(element, { name, value }));
   findElement("#stage-section").hidden = !job.stages.length;
   renderList(findElement("#stages"), "#stage-template", job.stages, ({ name }) => name,
-    (row, stage) => renderStage(row, stage, hasEnded(job)));
+    (row, stage) => renderStage(row, stage, tables, hasEnded(job)));
 }
 
-function renderStage(row, stage, isFinal) {
+function renderStage(row, stage, tables, isFinal) {
+  row.style.setProperty("--fork-count", stage.fork_count);
+  row.querySelector(".node").classList.toggle("branch", stage.starts_branch);
   setBar(row.querySelector(".bar"), [stage.busy_share, stage.starved_share, stage.blocked_share]);
   setFields(row, {
     name: stage.name,
     resources: formatResources(stage.resources),
+    tables: stage.table_indexes.map((index) => `→ ${tables[index].name}`).join(" "),
     busy: formatShare(stage.busy_share),
     starved: formatShare(stage.starved_share),
     blocked: formatShare(stage.blocked_share),

@@ -103,10 +103,12 @@ export function renderWorkers({ workers, memory_percentages, sample_interval_s }
   }
   const series = new Map(Object.entries(memory_percentages).filter(([id]) => chartedIds.has(id)));
   const sampleCount = drawClusterChart([...series.values()]);
+  const isBlank = job && !series.size && allCards.length;
   const cpuCount = sumValues(workers.map(({ spec }) => spec.cpu_count));
   const budgetBytes = sumValues(workers.map(({ spec }) => spec.memory_bytes));
   setFields(findElement("#cluster"), {
     start: `${formatDuration((sampleCount - 1) * sample_interval_s)} ago`,
+    absence: isBlank ? "No recent samples: the workers of this job have left or serve another. Their peaks are below." : "",
     capacity: `Cluster: ${workers.length} connected · ${formatCount(cpuCount)} CPUs · ${formatSize(budgetBytes)}`,
   });
   const cards = selectCards(allCards);

@@ -155,7 +155,7 @@ class CallRetries:
         self._attempt_id = attempt_id
         self._max_timeout_s = may_wait * (_MAX_TOKENS_S if has_other_rows else _MAX_SINGLE_ROW_S)
         self._bucket: _TokenBucket | None = None
-        self._start_s = self._timeout_s = 0.0
+        self._start_s = self._timeout_s = self._granted_s = 0.0
 
     def plan_retry(self, error: BaseException) -> float | None:
         """Return the delay before the next try of the call, or None if it has failed for good."""
@@ -168,9 +168,11 @@ class CallRetries:
             self._bucket = bucket
             if self._has_other_rows:
                 timeout_s = self._budget.get_attempt_timeout(error, self._attempt_id)
-                self._timeout_s = max(self._timeout_s, timeout_s)
-        # A concurrent call that recovers deposits tokens, so the others wait for the next window.
-        self._timeout_s = min(max(self._timeout_s, bucket.tokens_s / 2), self._max_timeout_s)
+                self._granted_s = max(self._granted_s, timeout_s)
+        # The grant measures a quota's window before this attempt, and a recovery only the rest of
+        # it. A concurrent call that recovers deposits tokens, so the others wait for the next one.
+        timeout_s = max(self._timeout_s, self._granted_s + max(bucket.tokens_s, 0.0) / 2)
+        self._timeout_s = min(timeout_s, self._max_timeout_s)
         elapsed_s = now_s - self._start_s
         if elapsed_s < self._timeout_s:
             delay_s = self._budget.compute_delay(elapsed_s)

@@ -31,16 +31,20 @@ from headrace.protocol.messages.executor import (
     DiscardAttempts,
     ExecutorMessage,
     GrantBlock,
+    MarkUnits,
     RunTask,
+    ShareTask,
     SupervisorMessage,
     TaskDone,
     TrimHeap,
 )
 from headrace.protocol.messages.failure import Failure, FailureKind
 from headrace.protocol.messages.segment import Segment
+from headrace.protocol.stage_tree import ALL_TABLES
 from headrace.protocol.status_cell import UNKNOWN_ROW, StatusCell
 from headrace.protocol.transport.blocking import BlockingChannel
 from headrace.protocol.truncation import truncate_middle
+from headrace.storage.fetch.deferred import download_data
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import redact_text
 
@@ -79,6 +83,10 @@ class ExecutorContext:
         self._statm_fd = os.open("/proc/self/statm", os.O_RDONLY)
         # Attempts on which no more work should be spent.
         self.abandoned_ids: set[int] = set()
+        # The task of the latest `MarkUnits`.
+        self.marked_task_id: int | None = None
+        # The task of the latest `ShareTask`.
+        self.shared_task_id: int | None = None
         # The input whose code is running, for log records. Empty in a batch of several inputs.
         self.input_id = ""
         # `RunTask.max_heap_bytes` of the latest task.
@@ -150,7 +158,9 @@ class ExecutorContext:
 
     def read_records(self, segment: Segment, *, copy: bool = True) -> Iterator[Record]:
         view = self.memory[segment.offset : segment.offset + segment.size_bytes]
-        return decode_records(view, copy=copy)
+        records = decode_records(view, copy=copy)
+        needs_bytes = segment.table_mask & self.config.stages[0].download_table_mask
+        return map(download_data, records) if needs_bytes else records
 
     def read_rows(self, segment: Segment) -> Iterator[Row]:
         """Yield copies of the rows of `segment`, and keep no reference to them."""
@@ -208,6 +218,7 @@ class ExecutorContext:
         *,
         is_repeated: bool = False,
         row_index: int | None = None,
+        table_mask: int = ALL_TABLES,
     ) -> None:
         """Report that an attempt has failed. Raise `error` if no input can have caused it.
 
@@ -240,6 +251,7 @@ class ExecutorContext:
             row_key=None if row_key == UNKNOWN_ROW else row_key,
             exact_row_key=exact_row_key,
             row_index=row_index,
+            table_mask=table_mask,
         )
         self.abandoned_ids.add(attempt_id)
         if self._outbox and isinstance(message := self._outbox[-1], AttemptsFailed):
@@ -267,6 +279,12 @@ class ExecutorContext:
         if isinstance(message, TrimHeap):
             for free_memory in self.trim_listeners:
                 free_memory()
+            return self._read_channel(timeout_s)
+        if isinstance(message, ShareTask):
+            self.shared_task_id = message.task_id
+            return self._read_channel(timeout_s)
+        if isinstance(message, MarkUnits):
+            self.marked_task_id = message.task_id
             return self._read_channel(timeout_s)
         if isinstance(message, GrantBlock):
             self._grant = message

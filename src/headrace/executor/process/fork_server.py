@@ -1,13 +1,14 @@
 """The process that imports the executor's code once, forks executors and reaps them.
 
 The supervisor sends one packet per executor on the control socket: as JSON, its environment
-variables and whether its gate observes files, with its channel and a status socket attached. Two
-packets come back on the status socket: the pid with the gate listener attached, from the executor,
-and the exit code, from this process. When the control socket closes, this process kills all its
-descendants and exits.
+variables, whether its gate observes files, and any program that it runs instead of the entry point,
+with its channel and a status socket attached. Two packets come back on the status socket: the pid
+with the gate listener attached, from the executor, and the exit code, from this process. When the
+control socket closes, this process kills all its descendants and exits.
 """
 
 import contextlib
+import errno
 import gc
 import importlib
 import json
@@ -27,6 +28,7 @@ from typing import NoReturn
 from headrace.libc import (
     PR_SET_CHILD_SUBREAPER,
     PR_SET_PDEATHSIG,
+    PR_SET_PTRACER,
     set_default_stack_size,
     set_process_option,
 )
@@ -89,6 +91,7 @@ class _Server:
         status: socket.socket,
         environment: dict[str, str],
         observes_files: bool,
+        command: list[str],
     ) -> None:
         if pid := os.fork():
             self._status_sockets[pid] = status
@@ -100,6 +103,10 @@ class _Server:
             os.environ.update(environment)
             channel.set_inheritable(False)
             _report_start(status, self._is_gated, observes_files)
+            if command:
+                for output_fd in (1, 2):
+                    os.dup2(channel.fileno(), output_fd)
+                os.execv(command[0], command)
             _call_with_frame_reserve(lambda: self._entry_point(channel, self._arena))
 
         _run_and_exit(run_executor)
@@ -109,6 +116,9 @@ class _Server:
         set_process_option(PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() != self._pid:
             signal.raise_signal(signal.SIGKILL)
+        # With Yama, this lets py-spy, another child of the server, read the executor's stacks.
+        with contextlib.suppress(OSError):
+            set_process_option(PR_SET_PTRACER, self._pid)
         # Daemonized descendants stay in this executor's tree, and are charged to it.
         _adopt_orphans()
         if not HAS_PAGEMAP:
@@ -195,6 +205,9 @@ def _run_and_exit(function: Callable[[], object]) -> NoReturn:
     except BaseException as error:
         if isinstance(error, SystemExit) and isinstance(error.code, int | None):
             exit_code = (error.code or 0) & 0xFF
+        elif isinstance(error, OSError) and error.errno == errno.ENOSYS:
+            # Gated calls fail with ENOSYS between the worker's death and the kill of its executors.
+            print(f"an executor exits, probably because its worker died: {error}", file=sys.stderr)
         else:
             traceback.print_exc()
     finally:

@@ -11,7 +11,7 @@ import subprocess
 import sys
 import threading
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache, partial
 
 from headrace.errors import HeadraceError
@@ -121,6 +121,7 @@ class ForkServer:
         self._monitor = MemoryMonitor(arena_fd, budget_bytes)
         self.file_reservations = self._monitor.reservations
         self._headroom_bytes = compute_headroom(budget_bytes)
+        self._interpreter = sys.executable
         self._spawn_server()
 
     async def wait_until_ready(self) -> None:
@@ -128,17 +129,38 @@ class ForkServer:
         async with self._lock:
             await self._receive_ready()
 
+    async def set_interpreter(self, path: str) -> None:
+        """Fork later executors from the Python at `path`. No executor may be running.
+
+        Raises:
+            LaunchError: It cannot import the entry point. The worker's own Python is used again.
+        """
+        async with self._lock:
+            if path == self._interpreter:
+                return
+            self._replace_server(path)
+            try:
+                await self._receive_ready()
+            except LaunchError:
+                self._replace_server(sys.executable)
+                raise
+
     async def start_process(
-        self, environment: dict[str, str], *, observes_files: bool = False
+        self,
+        environment: dict[str, str],
+        *,
+        observes_files: bool = False,
+        command: Sequence[str] = (),
     ) -> ExecutorProcess:
         """Fork an executor with `environment` added to its variables, restarting a dead server.
 
-        With `observes_files`, its gate also suspends each open that may read a file.
+        With `observes_files`, its gate also suspends each open that may read a file. With
+        `command`, the process runs that program instead, whose output goes to its channel.
 
         Raises:
             LaunchError: Repeated attempts failed, or this object is closed.
         """
-        request = json.dumps([environment, observes_files]).encode()
+        request = json.dumps([environment, observes_files, command]).encode()
         async with self._lock:
             for _ in range(_START_ATTEMPT_COUNT - 1):
                 with contextlib.suppress(LaunchError):
@@ -148,6 +170,10 @@ class ForkServer:
     def measure_overhead(self) -> int:
         """Return the worker's bytes outside executor heaps and the arena, as of the last poll."""
         return self._monitor.overhead_bytes + self.file_reservations.size_bytes
+
+    def get_inherited_bytes(self) -> int:
+        """Return the first charge of a new executor. Without the gate, only its pages count."""
+        return self._monitor.get_inherited_bytes() if self.is_gated else 0
 
     def get_headroom(self) -> int:
         """Return the bytes that must stay free, because an executor can grow without a grant."""
@@ -170,6 +196,14 @@ class ForkServer:
                 self._server.kill()
             self._control.close()
 
+    def _replace_server(self, interpreter: str) -> None:
+        """The budget has room for one server, so the previous one exits first."""
+        self._interpreter = interpreter
+        self._control.close()
+        self._server.kill()
+        self._server.wait()
+        self._spawn_server()
+
     def _spawn_server(self) -> None:
         self._is_ready = False
         server_id = uuid.uuid4().hex
@@ -180,13 +214,23 @@ class ForkServer:
         enforcement = "gate" if self.is_gated else "poll"
         limit_bytes = self.file_reservations.limit_bytes
         arguments = map(str, (self._entry_point, *fds, limit_bytes, enforcement))
+        variables = DEFAULT_ENVIRONMENT | os.environ | {_SERVER_ID_VARIABLE: server_id}
+        if self._interpreter != sys.executable:  # Its packages may have programs.
+            directories = [os.path.dirname(self._interpreter), *os.get_exec_path()]
+            variables["PATH"] = os.pathsep.join(directories)
         # The server inherits the mask, and unblocks the signals once it has set their actions.
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)
         try:
             self._server = subprocess.Popen(
-                [sys.executable, "-P", "-m", "headrace.executor.process.fork_server", *arguments],
+                [
+                    self._interpreter,
+                    "-P",
+                    "-m",
+                    "headrace.executor.process.fork_server",
+                    *arguments,
+                ],
                 stdin=subprocess.DEVNULL,
-                env=DEFAULT_ENVIRONMENT | os.environ | {_SERVER_ID_VARIABLE: server_id},
+                env=variables,
                 pass_fds=fds,
             )
         finally:

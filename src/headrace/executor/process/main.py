@@ -5,6 +5,7 @@ import mmap
 import os
 import socket
 import sys
+from pathlib import Path
 from typing import NoReturn, Protocol
 
 # Imported once here, so that no executor spends time or memory on them.
@@ -15,6 +16,7 @@ from headrace.errors import HeadraceError
 from headrace.executor.failures.classification import is_permanent_fault
 from headrace.executor.failures.tracebacks import format_traceback
 from headrace.executor.process.allocator import postpone_full_collections, retain_large_blocks
+from headrace.executor.process.child_processes import share_stages
 from headrace.executor.process.context import ExecutorContext, sanitize_text
 from headrace.executor.process.logs import capture_output
 from headrace.executor.process.observation import (
@@ -33,6 +35,8 @@ from headrace.memory.pages import release_library_pages
 from headrace.protocol.messages.executor import ExecutorFault, Ready
 from headrace.sources.webdataset import use_range_cache
 from headrace.storage.failures import StoreFullError
+from headrace.storage.object_copies import set_copy_cache
+from headrace.storage.range_cache import RangeCache
 from headrace.storage.store import set_input_mounts
 from headrace.storage.uri import is_object_store
 
@@ -52,6 +56,8 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     sys.path.insert(0, context.config.module_directory)
     set_input_mounts(context.mounts)
     use_range_cache(context.config)
+    copy_directory = Path(context.config.scratch_directory).with_name("copies")
+    set_copy_cache(RangeCache(copy_directory, context.config.scratch_limit_bytes // 4))
     capture_output(context)
     set_process_option(PR_SET_NAME, f"hr:{context.config.stages[0].name}".encode(errors="replace"))
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
@@ -67,6 +73,8 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         if context.config.reports_construction_opens
         else contextlib.nullcontext()
     )
+    sharing = contextlib.ExitStack()
+    sharing.enter_context(share_stages(context.config.stages))
     try:
         with (
             postpone_full_collections(),
@@ -104,7 +112,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
 def _construct_runner(context: ExecutorContext) -> _Runner:
     match context.config.stages[0].kind:
         case "fetch":
-            if is_object_store(context.config.table_uri):
+            if is_object_store(context.config.tables[0].uri):
                 # The inputs are probably remote too, and this import would delay them by 0.2 s.
                 import headrace.storage.fetch.remote  # noqa: F401
             return FetchRunner(context)

@@ -5,6 +5,7 @@ because a wait for credit would otherwise suspend every call in flight.
 """
 
 import asyncio
+import contextvars
 import gc
 import itertools
 import math
@@ -27,7 +28,7 @@ from headrace.executor.failures.retries import CallRetries, HeldRows
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.process.current_input import Job, current_input
 from headrace.executor.runners.output import SegmentWriter
-from headrace.executor.runners.parts import create_child
+from headrace.executor.runners.row_slices import create_child
 from headrace.executor.stages import (
     StageFunction,
     construct_stage,
@@ -159,7 +160,7 @@ class AsyncRunner:
         self._context = context
         (self._stage,) = context.config.stages
         self._job = Job(
-            context.config.job_id, context.config.table_uri, self._stage.client_file_system
+            context.config.job_id, context.config.tables[0].uri, self._stage.client_file_system
         )
         self._output = SegmentWriter(context, is_stage_thread=False)
         self._limit = self._stage.max_concurrency or _DEFAULT_CONCURRENCY
@@ -198,20 +199,20 @@ class AsyncRunner:
         context.network.observe_loop(self._loop)
         asyncio.set_event_loop(self._loop)
         context.status.begin_step(0)
-        self._function = self._loop.run_until_complete(self._construct_stage())
+        self._function, self._variables = self._loop.run_until_complete(self._construct_stage())
         gc.freeze()
         gc.set_threshold(_GC_THRESHOLD)
 
     def serve_forever(self) -> NoReturn:
         threading.Thread(target=self._serve_supervisor, name="async-writer", daemon=True).start()
-        self._loop.run_until_complete(
-            asyncio.gather(self._start_calls(), self._monitor_calls(), _collect_garbage())
-        )
+        # Calls inherit the constructor's context, in which numpy and decimal keep their settings.
+        coroutines = (self._start_calls(), self._monitor_calls(), _collect_garbage())
+        self._loop.run_until_complete(self._variables.run(asyncio.gather, *coroutines))
         raise AssertionError("the event loop has ended")
 
-    async def _construct_stage(self) -> StageFunction:
+    async def _construct_stage(self) -> tuple[StageFunction, contextvars.Context]:
         """A constructor needs a running loop to create a client session."""
-        return construct_stage(self._stage)
+        return construct_stage(self._stage), contextvars.copy_context()
 
     def _handle_message(self, message: SupervisorMessage) -> None:
         match message:
@@ -438,6 +439,7 @@ class AsyncRunner:
             self._context.status.begin_step(0)
 
     def _finish_step(self, call: _Call) -> None:
+        self._context.status.record_return()
         deadline_s, call.deadline_s = call.deadline_s or 0.0, None
         step_s = self._clock_s - deadline_s + self._stage.timeout_s
         self._longest_step_s = max(self._longest_step_s or 0.0, step_s)
@@ -563,7 +565,7 @@ class AsyncRunner:
     ) -> None:
         parent = call.segment
         path = extend_path(parent.path, index, is_last)
-        segment = Segment(parent.attempt_id, parent.position, parent.input_id, path, 1, 0, 0)
+        segment = parent.build_child(path, 1)
         segment.first_row_index = parent.first_row_index if path == parent.path else None
         self._output.begin_input(segment)
         try:

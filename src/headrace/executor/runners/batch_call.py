@@ -16,7 +16,7 @@ from headrace.executor.failures.retries import CallRetries
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.process.threads import set_thread_count
 from headrace.executor.runners.buffers import BufferPool
-from headrace.executor.runners.parts import Batch, count_batch_rows, take_rows
+from headrace.executor.runners.row_slices import Batch, count_batch_rows, take_rows
 from headrace.executor.runners.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
 from headrace.executor.state_checks.isolation import find_shared_columns
@@ -33,13 +33,13 @@ _MAX_COPIED_RESULT_BYTES = 8 * MIB
 
 @dataclass(slots=True, eq=False)
 class Call:
-    parts: Batch
+    row_slices: Batch
     thread_count: int = 0
-    # Whether it is a part of a batch that has failed.
+    # Whether it is a slice of a batch that has failed.
     is_piece: bool = False
     # The stacked input, which may be prepared during the previous call.
     batch: dict[str, np.ndarray] | None = None
-    # A part of each of its columns, which the stage cannot modify.
+    # A slice of each of its columns, which the stage cannot modify.
     samples: dict[str, np.ndarray] = field(default_factory=dict)
     batch_bytes: int = 0
     result: Columns | BaseException | None = None
@@ -51,18 +51,18 @@ class Call:
     row_count: int = field(init=False)
 
     def __post_init__(self) -> None:
-        self.row_count = count_batch_rows(self.parts)
+        self.row_count = count_batch_rows(self.row_slices)
 
     @property
     def attempt_id(self) -> int:
         """The attempt that all rows belong to, or `NO_ATTEMPT`."""
-        attempt_id = self.parts[0].segment.attempt_id
-        is_alone = all(part.segment.attempt_id == attempt_id for part in self.parts)
+        attempt_id = self.row_slices[0].segment.attempt_id
+        is_alone = all(row_slice.segment.attempt_id == attempt_id for row_slice in self.row_slices)
         return attempt_id if is_alone else NO_ATTEMPT
 
     def stack_rows(self, buffers: BufferPool) -> None:
-        chunks = [chunk for part in self.parts for chunk in part.chunks]
-        if self.row_count < count_batch_rows(self.parts):
+        chunks = [chunk for row_slice in self.row_slices for chunk in row_slice.chunks]
+        if self.row_count < count_batch_rows(self.row_slices):
             chunks = take_rows(chunks[::-1], self.row_count)
         self.batch = stack_chunks(chunks, self.row_count, buffers)
         self.samples = sample_columns(self.batch)
@@ -92,10 +92,10 @@ class BatchCaller:
 
     def _execute_call(self, call: Call) -> None:
         context, attempt_id, row_count = self._context, call.attempt_id, call.row_count
-        context.input_id = call.parts[0].segment.input_id if attempt_id else ""
+        context.input_id = call.row_slices[0].segment.input_id if attempt_id else ""
         context.status.begin_step(0)
         context.status.set_input(attempt_id, row_count)
-        first_index = call.parts[0].segment.first_row_index
+        first_index = call.row_slices[0].segment.first_row_index
         context.status.set_row_index(first_index if row_count == 1 else None)
         set_thread_count(call.thread_count)
         result: Columns | BaseException
@@ -164,7 +164,7 @@ class BatchCaller:
     def _repeat_call(self, call: Call, indexes: np.ndarray) -> BatchResult:
         """Call the stage with the rows of `call` at `indexes`."""
         self._context.status.begin_step(0)
-        (probe := Call(call.parts)).row_count = len(indexes)
+        (probe := Call(call.row_slices)).row_count = len(indexes)
         probe.stack_rows(self.buffers if probe.row_count == call.row_count else BufferPool())
         batch, probe.batch = probe.batch or {}, None
         for column in batch.values():

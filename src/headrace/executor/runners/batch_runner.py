@@ -16,10 +16,10 @@ from headrace.executor.failures.classification import is_job_fault
 from headrace.executor.process.context import ExecutorContext, wait_until_readable
 from headrace.executor.runners.batch_call import BatchCaller, Call
 from headrace.executor.runners.output import SegmentWriter
-from headrace.executor.runners.parts import (
+from headrace.executor.runners.row_slices import (
     Batch,
-    Part,
-    build_parts,
+    RowSlice,
+    build_row_slices,
     divide_batch,
     form_batches,
 )
@@ -108,8 +108,8 @@ class BatchRunner:
             return False
         if open_task.batches is None:
             open_task.batches = self._read_task(open_task.task)
-        elif parts := self._drop_abandoned(open_task.batches.popleft()):
-            call = Call(parts, open_task.task.thread_count)
+        elif row_slices := self._drop_abandoned(open_task.batches.popleft()):
+            call = Call(row_slices, open_task.task.thread_count)
             if self._calls:
                 call.stack_rows(self._caller.buffers)
             self._calls.append((open_task, call))
@@ -125,18 +125,22 @@ class BatchRunner:
         if not self._calls and len(task.segments) == 1:
             context.status.set_input(task.segments[0].attempt_id)
         ragged_columns = context.config.stages[0].ragged_columns
-        parts_by_signature: dict[object, list[Part]] = {}
+        row_slices_by_signature: dict[object, list[RowSlice]] = {}
         for segment in task.segments:
             records = context.read_records(segment, copy=False)
             # The omitted columns of a replay would change the dtype of a batch that is committed.
             is_canary = segment.attempt_id in task.canary_ids
             try:
-                for part in build_parts(segment, records, ragged_columns):
-                    parts_by_signature.setdefault((part.signature, is_canary), []).append(part)
+                for row_slice in build_row_slices(segment, records, ragged_columns):
+                    row_slices_by_signature.setdefault((row_slice.signature, is_canary), []).append(
+                        row_slice
+                    )
             except Exception as error:
                 context.fail_attempt(segment.attempt_id, error)
-        groups = parts_by_signature.values()
-        return deque(batch for parts in groups for batch in form_batches(parts, task.batch_rows))
+        groups = row_slices_by_signature.values()
+        return deque(
+            batch for row_slices in groups for batch in form_batches(row_slices, task.batch_rows)
+        )
 
     def _finish_call(self) -> None:
         open_task, call = self._calls.popleft()
@@ -178,14 +182,14 @@ class BatchRunner:
         """Write the output of `call`, or else bisect it. Return whether the call succeeded."""
         try:
             if isinstance(call.result, Columns):
-                self._write_output(call.parts, call.result, open_task.task)
+                self._write_output(call.row_slices, call.result, open_task.task)
                 open_task.call_count += 1
                 open_task.row_count += call.row_count
                 open_task.busy_s += call.duration_s
                 return True
             assert call.result is not None
             if call.row_count == 1:
-                context, segment = self._context, call.parts[0].segment
+                context, segment = self._context, call.row_slices[0].segment
                 row_key = context.status.read_status().row_key * bool(segment.path)
                 context.fail_attempt(
                     call.attempt_id,
@@ -202,33 +206,38 @@ class BatchRunner:
             call.result = None  # A traceback may hold device memory.
             call.is_consumed.set()
         outcomes = [
-            bool(parts) and self._handle_result(open_task, self._run_call(parts))
-            for parts in map(self._drop_abandoned, divide_batch(call.parts))
+            bool(row_slices) and self._handle_result(open_task, self._run_call(row_slices))
+            for row_slices in map(self._drop_abandoned, divide_batch(call.row_slices))
         ]
         if all(outcomes) or not call.is_piece:
             self._context.send_message(BatchFailed(call.row_count, call.duration_s, all(outcomes)))
         return False
 
-    def _run_call(self, parts: Batch) -> Call:
+    def _run_call(self, row_slices: Batch) -> Call:
         """Run a call ahead of any other, which must have been withdrawn or have finished."""
-        call = Call(parts, is_piece=True)
+        call = Call(row_slices, is_piece=True)
         self._caller.calls.put(call)
         self._wait_for_result(call)
         return call
 
-    def _drop_abandoned(self, parts: Batch) -> Batch:
+    def _drop_abandoned(self, row_slices: Batch) -> Batch:
         abandoned_ids = self._context.abandoned_ids
-        return [part for part in parts if part.segment.attempt_id not in abandoned_ids]
+        return [
+            row_slice
+            for row_slice in row_slices
+            if row_slice.segment.attempt_id not in abandoned_ids
+        ]
 
-    def _write_output(self, parts: Batch, columns: Columns, task: RunTask) -> None:
-        sources = [p.segment for p in self._drop_abandoned(parts) if p.segment.row_count == 1]
-        is_row_per_part = len(sources) == len(parts) > 1 and not task.canary_ids
-        if is_row_per_part and (layout := StridedLayout.from_record(columns.slice_rows(0, 1))):
+    def _write_output(self, row_slices: Batch, columns: Columns, task: RunTask) -> None:
+        self._context.status.record_return()
+        sources = [p.segment for p in self._drop_abandoned(row_slices) if p.segment.row_count == 1]
+        is_row_per_row_slice = len(sources) == len(row_slices) > 1 and not task.canary_ids
+        if is_row_per_row_slice and (layout := StridedLayout.from_record(columns.slice_rows(0, 1))):
             self._output.append_single_rows(sources, columns, layout)
             self._context.history.record_success()
             return
         stop = 0
-        for segment in [part.segment for part in parts]:
+        for segment in [row_slice.segment for row_slice in row_slices]:
             start, stop = stop, stop + segment.row_count
             if segment.attempt_id not in self._context.abandoned_ids:
                 self._output.begin_input(segment)

@@ -8,7 +8,7 @@ from headrace.batch.columns import Row, iterate_rows
 from headrace.errors import StageOutputError
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.runners.output import SegmentWriter
-from headrace.executor.runners.parts import create_child
+from headrace.executor.runners.row_slices import create_child
 from headrace.protocol.messages.executor import DiscardAttempts, OpenCalls, QueryOpenCalls, RunTask
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE
@@ -40,9 +40,8 @@ class FetchRunner:
         self._output = SegmentWriter(context)
         budget_bytes, stage = context.config.budget_bytes, context.config.stages[0]
         self._max_object_bytes = int(budget_bytes * _MAX_OBJECT_SHARE)
-        self._limits = limits = DeferralLimits(
-            self._max_object_bytes, _MIN_FILE_BYTES if stage.reads_files else None
-        )
+        min_file_bytes = 0 if stage.opens_files else _MIN_FILE_BYTES if stage.reads_files else None
+        self._limits = limits = DeferralLimits(self._max_object_bytes, min_file_bytes)
         limit_bytes = int(budget_bytes * _BUFFER_SHARE)
         self._fetcher = Fetcher(limit_bytes, limits, context.mounts, stage.timeout_s)
         self._keys = itertools.count()
@@ -117,6 +116,7 @@ class FetchRunner:
                 self._context.fail_attempt(segment.attempt_id, result)
             else:
                 self._context.history.record_success()
+                self._context.status.record_return()
                 row["data"] = result
                 self._output.begin_input(segment)
                 self._output.append_record(row)

@@ -1,5 +1,6 @@
 """Writing a stage's output into arena blocks, cut into segments by bytes, rows and time."""
 
+import pickle
 import time
 from typing import NamedTuple
 
@@ -64,6 +65,9 @@ class SegmentWriter:
         self.wait_s = 0.0
         # The open output segment: its input segment, its index among that one's outputs, its rows.
         self._source: Segment | None = None
+        # The tables of that input segment that get none of its rows.
+        self._skipped_mask = 0
+        self._ordered_mask = sum(stage.ordered_table_mask for stage in context.config.stages)
         self._index = self._first_row_index = 0
         self._row_count = 0
         self._is_divisible = True
@@ -91,16 +95,29 @@ class SegmentWriter:
     def begin_input(self, source: Segment) -> None:
         """Start the output of `source`. The open rows of an unfinished input are dropped."""
         self._source, self._index, self._first_row_index = source, 0, 0
-        self._row_count, self._end = 0, self._start
+        self._row_count, self._end, self._skipped_mask = 0, self._start, 0
+
+    def set_destination(self, destination: Destination) -> None:
+        """Send the following segments to `destination`, including those without rows."""
+        if destination != self._destination:
+            if self._segments or self._row_count:
+                self.emit_block()
+            self._destination = destination
 
     def append_record(
         self, record: Record, row_count: int = 1, destination: Destination = NEXT_STAGE
     ) -> None:
-        encoded = encode_record(record)
-        if destination is not self._destination and destination != self._destination:
-            if self._segments or self._row_count:
-                self.emit_block()
-            self._destination = destination
+        try:
+            encoded = encode_record(record)
+        except (TypeError, pickle.PicklingError) as error:
+            if not self._context.config.stages[-1].ends_fusion:
+                raise
+            raise TypeError(
+                f"{error}. Each branch after a fork gets a copy of the row, so remove this value "
+                "before the fork, or create it in each branch"
+            ) from error
+        if destination is not self._destination:
+            self.set_destination(destination)
         size_bytes = self._record_bytes = encoded.size_bytes
         if self._row_count and self._row_count + row_count > self._segment_rows:
             self._cut_segment(is_last=False)
@@ -144,7 +161,17 @@ class SegmentWriter:
             layout.write_rows(columns.slice_rows(start, stop), self._context.memory, self._end)
             block = self._block
             self._segments += [
-                Segment(s.attempt_id, s.position, s.input_id, s.path, 1, offset, size_bytes, block)
+                Segment(
+                    s.attempt_id,
+                    s.position,
+                    s.input_id,
+                    s.path,
+                    1,
+                    offset,
+                    size_bytes,
+                    block,
+                    table_mask=s.table_mask,
+                )
                 for s, offset in zip(sources[start:stop], offsets, strict=False)
             ]
             self._start = self._end = self._end + (stop - start) * size_bytes
@@ -156,13 +183,25 @@ class SegmentWriter:
         if self._row_count:
             self._cut_segment(is_last=False)
 
-    def append_marker(self, marker: PartMarker) -> None:
-        """Append a segment without rows, which goes straight to the writer."""
+    def select_tables(self, table_mask: int) -> None:
+        """Send the next rows and markers of the input only to these tables."""
+        assert self._source is not None
         self.close_segment()
-        self._cut_segment(is_last=False)
-        self._segments[-1].marker = marker
-        if marker.first_child_index is None:
-            self._first_row_index += marker.stop - marker.start
+        self._skipped_mask = self._source.table_mask & ~table_mask
+
+    def skip_rows(self, row_count: int) -> None:
+        """Count rows of the input that no table needs. No segment may be open."""
+        self._first_row_index += row_count
+
+    def append_marker(self, marker: PartMarker) -> None:
+        """Append a segment without rows, which goes straight to the tables that store parts."""
+        self.close_segment()
+        assert self._source is not None
+        skipped_mask = self._skipped_mask
+        self._skipped_mask |= self._source.table_mask & self._ordered_mask
+        if self._skipped_mask != self._source.table_mask:
+            self._cut_segment(is_last=False, marker=marker)
+        self._skipped_mask = skipped_mask
 
     def end_input(self) -> None:
         assert self._source is not None
@@ -178,24 +217,31 @@ class SegmentWriter:
         self._segments, self._block = [], NO_BLOCK
         self._start = self._end = self._block_end = 0
 
-    def _cut_segment(self, *, is_last: bool) -> None:
+    def _cut_segment(self, *, is_last: bool, marker: PartMarker | None = None) -> None:
         source = self._source
         assert source is not None
         first_row_index = None if source.path else self._first_row_index
         if source.path and is_last and not self._index and source.row_count == self._row_count == 1:
             first_row_index = source.first_row_index
+        path = extend_path(source.path, self._index, is_last)
+        if skipped_mask := self._skipped_mask if self._row_count or marker else 0:
+            # Each table needs a segment at every path in order to become whole.
+            self._segments.append(placeholder := source.build_child(path, 0))
+            placeholder.table_mask = skipped_mask
         self._segments.append(
             Segment(
                 source.attempt_id,
                 source.position,
                 source.input_id,
-                extend_path(source.path, self._index, is_last),
+                path,
                 self._row_count,
                 self._start,
                 self._end - self._start,
                 self._block if self._row_count else NO_BLOCK,
                 is_divisible=self._is_divisible,
                 first_row_index=first_row_index,
+                marker=marker,
+                table_mask=source.table_mask & ~skipped_mask,
             )
         )
         self._first_row_index += self._row_count

@@ -51,6 +51,7 @@ class RowRunner:
             self._divert_row,
             self._record_array,
             self._instances,
+            context.status.record_return,
         )
         self._guard.enable_retries(self._chain)
         self._splitter: InputSplitter | None = None
@@ -115,6 +116,9 @@ class RowRunner:
     def _run_chain(self, segment: Segment) -> None:
         context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
         self._output.begin_input(segment)
+        if self._task and 0 < self._task.stage_count < len(self._instances):
+            # An input without rows takes the route that its rows would, which may be the only one.
+            self._output.set_destination(Destination(self._task.stage_count))
         self._is_dry_run = self._guard.begin_segment(segment, self._task, chain)
         if self._splitter and self._task:
             self._splitter.begin_segment(segment, self._task, is_dry_run=self._is_dry_run)

@@ -3,18 +3,21 @@
 The output of an input is a sequence of units: the rows of a `split=` function, the units of a
 decoder's `RowSplit`, or else the output rows of a built-in decoder. Parts of the first two kinds
 are queued as rows for any executor. The third kind is decoded in one pass, also by a retry.
-Markers among the output segments tell the writer which segments have which units.
+Markers among the output segments tell the writer which segments have which units. A decoder's part
+appends its own markers while it runs, so a loss discards only the units since the latest one.
+Each table stores its own parts, and gets only the rows that it lacks.
 """
 
 import hashlib
 import logging
 import math
 import os
+import sys
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import suppress
-from itertools import chain, islice, pairwise
-from typing import Any, NamedTuple
+from itertools import chain, islice
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,13 +28,26 @@ from headrace.batch.splits import RowSplit
 from headrace.executor.instances import StageInstance
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.runners.output import Destination, SegmentWriter
+from headrace.executor.runners.part_progress import (
+    MARKER_INTERVAL_S,
+    PartProgress,
+    PartUnits,
+    build_part_row,
+    count_checked_units,
+    pop_part_units,
+)
+from headrace.executor.runners.unit_ranges import (
+    UnitRange,
+    fill_gaps,
+    plan_ranges,
+    select_stored_ranges,
+)
 from headrace.executor.stages import Rows, validate_row, validate_rows
 from headrace.executor.state_checks.isolation import isolate_row
 from headrace.protocol.messages.executor import RunTask
 from headrace.protocol.messages.parts import (
     INITIAL_PART_ROWS,
     PART_S,
-    PartId,
     PartMarker,
     SplitOptions,
 )
@@ -42,8 +58,6 @@ logger = logging.getLogger(__name__)
 
 # Idle executors share no part with less CPU time, which would not repay a request.
 _MIN_PART_COST_S = 0.5
-# Bounds the segments that one input adds to the supervisor's queues.
-_MAX_PART_COUNT = 1024
 # The rows of one call of `split=` are held in the heap and in the arena.
 _SPLIT_BUDGET_DIVISOR = 32
 _ROW_OVERHEAD_BYTES = 256
@@ -51,43 +65,22 @@ _ROW_OVERHEAD_BYTES = 256
 _MARKERS_PER_PART = 4
 
 
-class UnitRange(NamedTuple):
-    start: int
-    stop: int
-    is_stored: bool = False
-
-
-def select_stored_ranges(parts: Iterable[PartId], digest: str) -> list[UnitRange]:
-    """Return disjoint ranges of `parts`, in order. Those of concurrent attempts may overlap."""
-    ranges: list[UnitRange] = []
-    for part in sorted(parts, key=lambda part: (part.start, -part.stop)):
-        if part.digest == digest and not (ranges and part.start < ranges[-1].stop):
-            ranges.append(UnitRange(part.start, part.stop, is_stored=True))
-    return ranges
-
-
-def plan_ranges(weights: NDArray[Any], stored_ranges: Sequence[UnitRange]) -> list[UnitRange]:
-    """Cover all units with `stored_ranges`, and with new ranges whose weight is about 1."""
-    weights = weights / max(1.0, weights.sum() / _MAX_PART_COUNT)
-    ranges, start = [], 0
-    for stored in (*stored_ranges, UnitRange(len(weights), len(weights))):
-        if start < stored.start:
-            gap = weights[start : stored.start]
-            ends = gap.cumsum()
-            part_weight = max(ends[-1] / max(1, round(ends[-1])), 1e-9)
-            part_indexes = (ends - gap / 2) // part_weight
-            starts = start + np.flatnonzero(np.diff(part_indexes, prepend=-1))
-            ranges += [UnitRange(*pair) for pair in pairwise([*starts.tolist(), stored.start])]
-        ranges += [stored] if stored.is_stored else []
-        start = stored.stop
-    return ranges
-
-
 def compute_weights(split: RowSplit, part_rows: int) -> NDArray[Any]:
     """Return each unit's share of a part, which the decoder's or a later stage's time limits."""
     costs_s, row_counts = np.asarray(split.costs_s, float), np.asarray(split.row_counts, float)
     weights: NDArray[Any] = np.maximum(costs_s / PART_S, row_counts / part_rows)
     return weights
+
+
+def list_rest_ranges(split: RowSplit, row_count: int) -> list[tuple[int, int]]:
+    """Halve the units after the first `row_count` rows, if those end a unit and that repays."""
+    start = count_checked_units(split, row_count)
+    costs_s = np.cumsum(split.costs_s[start:])
+    if not start or len(costs_s) < 2:
+        return []
+    middle = start + int(np.searchsorted(costs_s[:-2], costs_s[-1] / 2)) + 1
+    is_long = costs_s[-1] >= 2 * _MIN_PART_COST_S
+    return [(start, middle), (middle, len(split.costs_s))] if is_long else []
 
 
 class RowDigest:
@@ -107,8 +100,9 @@ class RowDigest:
                 self._hash.update(np.ascontiguousarray(buffer).reshape(-1).view(np.uint8).data)
             self.size_bytes += encoded.size_bytes
 
-    def format_digest(self) -> str:
-        return self._hash.hexdigest()[:32]
+    def format_digest(self, input_version: int) -> str:
+        """The rows need not show a new `input_version`, as when a stage opens the URI itself."""
+        return hashlib.sha256(self._hash.digest() + input_version.to_bytes(8)).hexdigest()[:32]
 
 
 def _try_digest_row(kind: str, row: Row) -> RowDigest | None:
@@ -161,12 +155,18 @@ class InputSplitter:
         self._has_warned = False
         self._task = RunTask(0, [], 0)
         self._options = SplitOptions()
-        self._is_whole_input = self._stores_parts = False
+        self._is_whole_input = self._stores_parts = self._is_dry_run = False
         self._row_count = 0
+        self._table_mask = 1
 
     @property
     def _part_rows(self) -> int:
         return self._task.part_rows or INITIAL_PART_ROWS
+
+    @property
+    def _is_ordered(self) -> bool:
+        """Whether a table of the current segment needs all rows from this executor, in order."""
+        return bool(self._table_mask & self._stage.ordered_table_mask)
 
     def take_row_count(self) -> int:
         """Return how many rows the stage has passed on since the last call."""
@@ -175,9 +175,12 @@ class InputSplitter:
 
     def begin_segment(self, segment: Segment, task: RunTask, *, is_dry_run: bool) -> None:
         self._task, self._is_whole_input = task, not segment.path
+        self._table_mask, self._is_dry_run = segment.table_mask, is_dry_run
         self._options = (task.split_options or {}).get(segment.attempt_id, SplitOptions())
-        is_discarded = is_dry_run or segment.attempt_id in task.canary_ids
-        self._stores_parts = self._is_whole_input and not is_discarded
+        is_canary = segment.attempt_id in task.canary_ids and not self._options.replay_role
+        is_discarded = is_dry_run or is_canary
+        has_parts = bool(self._table_mask & ~self._stage.ordered_table_mask)
+        self._stores_parts = self._is_whole_input and has_parts and not is_discarded
 
     def transform_rows(self, rows: Rows) -> Rows:
         for row in rows:
@@ -194,23 +197,53 @@ class InputSplitter:
         """Return the output that this executor computes for `row`, and queue the rest."""
         if self._instance.split is not None:
             is_splittable = self._is_whole_input and not self._options.is_unsplit
+            is_splittable &= self._stores_parts or not self._is_ordered
             return self._call_split_function(row) if is_splittable else self._run_rows([row])
         decoder: Any = self._instance.function
+        units = None if self._is_whole_input else pop_part_units(row)
         # A subclass that only inherits the method may compute its rows from all earlier ones.
-        if "plan_split" in vars(type(decoder)) and not self._is_unsplit(row):
+        if "plan_split" in vars(type(decoder)) and not (self._is_ordered or self._is_unsplit(row)):
             is_needed = self._is_whole_input or self._task.min_part_count > 1
             split = decoder.plan_split(row) if is_needed else None
-            if split and (rows := self._divide_units(row, split)) is not None:
-                return self._run_rows(rows)
+            if split and (rows := self._divide_units(row, split, units)) is not None:
+                return self._run_part(rows[0], pop_part_units(rows[0])) if rows else iter(())
+            if not self._is_whole_input:
+                return self._run_part(row, units)
         if self._stage.is_deterministic and self._stores_parts:
             return self._resume_pass(row)
         return self._run_rows([row])
+
+    def _run_part(self, part: Row, units: PartUnits | None) -> Rows:
+        """Yield the output of `part`, until its remaining units are queued for other executors."""
+        decoder: Any = self._instance.function
+        row_count, split, ranges = 0, None, list[tuple[int, int]]()
+        context, task_id = self._context, self._task.task_id
+        progress = PartProgress(self._output, None if self._is_dry_run else units)
+        for record in self._run_rows([dict(part)]):
+            is_shared = context.shared_task_id == task_id
+            is_due = progress.is_marker_due(is_draining=context.marked_task_id == task_id)
+            if (is_shared or is_due) and row_count:
+                split = split or (_try_digest_row("units", part) and decoder.plan_split(part))
+                ranges = list_rest_ranges(split, row_count) if split and is_shared else []
+                if split and (ranges or is_due):
+                    progress.mark_units(count_checked_units(split, row_count))
+                if ranges:
+                    break
+            row_count, held = row_count + count_rows(record), [record]
+            del record
+            yield held.pop()
+        if split and ranges:
+            parts = [build_part_row(split, start, stop, units) for start, stop in ranges]
+            indexes = [UnitRange(i, i + 1, table_mask=self._table_mask) for i in range(len(parts))]
+            self._queue_parts(indexes, lambda start, stop: parts[start:stop], digest="")
+        else:
+            progress.mark_remaining_units()
 
     def _is_unsplit(self, row: Row) -> bool:
         """Stored parts of one pass show that a check has failed, perhaps on another worker."""
         if self._options.is_unsplit or not (self._options.stored_parts and self._is_whole_input):
             return self._options.is_unsplit
-        return bool(self._select_stored_ranges(_format_pass_digest(row)))
+        return bool(self._select_stored_ranges(self._format_pass_digest(row)))
 
     def _run_rows(self, rows: list[Row]) -> Rows:
         return self._run_stage(rows.pop() for _ in range(len(rows)))
@@ -221,7 +254,7 @@ class InputSplitter:
 
     def _call_split_function(self, row: Row) -> Rows:
         """The stage never gets `row` afterwards, since `split` may have changed its values."""
-        rows, digest = [], RowDigest(f"split {_read_file_stamp(row)}")
+        rows, digest = [], RowDigest(f"{self._options.replay_role}split {_read_file_stamp(row)}")
         split_rows = self._iterate_split_rows(row)
         first_rows = list(islice(split_rows, 2))
         if len(first_rows) < 2:
@@ -233,10 +266,21 @@ class InputSplitter:
             if digest.size_bytes > limit_bytes:
                 self._warn_of_large_rows(limit_bytes)
                 return self._run_stage(chain(rows, first_rows[len(rows) :], split_rows))
-        text = digest.format_digest()
-        ranges = plan_ranges(np.ones(len(rows)), self._select_stored_ranges(text))
+        text = digest.format_digest(self._options.input_version)
+        ranges = self._plan_ranges(np.ones(len(rows)), text)
+        if self._is_ordered:
+            return self._run_parts(ranges, rows, text)
         self._queue_parts(ranges, lambda start, stop: rows[start:stop], text)
         return iter(())
+
+    def _run_parts(self, ranges: list[UnitRange], rows: list[Row], digest: str) -> Rows:
+        """Yield the output of `rows` in order, with a marker after each range."""
+        for start, stop, is_stored, table_mask in ranges:
+            self._output.select_tables(table_mask)
+            first_index = None if is_stored else self._output.next_index
+            if not is_stored:
+                yield from self._run_stage(iter(rows[start:stop]))
+            self._output.append_marker(PartMarker(digest, start, stop, first_index))
 
     def _iterate_split_rows(self, row: Row) -> Iterator[Row]:
         assert self._instance.split is not None
@@ -254,44 +298,64 @@ class InputSplitter:
                 format_size(limit_bytes),
             )
 
-    def _divide_units(self, row: Row, split: RowSplit) -> list[Row] | None:
+    def _divide_units(self, row: Row, split: RowSplit, units: PartUnits | None) -> list[Row] | None:
         """Return at most one part to run here, or None to run `row` in one pass."""
         if not (unit_count := len(split.costs_s)):
             return None
 
         def build_rows(start: int, stop: int) -> list[Row]:
-            return [split.build_part(start, stop)]
+            return [build_part_row(split, start, stop, units)]
 
         weights = compute_weights(split, self._part_rows)
         is_long = self._is_whole_input and (weights.sum() > 1.5 or self._options.stored_parts)
         part_count = min(self._task.min_part_count, int(sum(split.costs_s) / _MIN_PART_COST_S))
-        if (is_long or part_count > 1) and (digest := _try_digest_row("units", row)):
-            if is_long:
+        kind = f"{self._options.replay_role}units"
+        has_markers = is_long or (self._stores_parts and weights.sum() * PART_S > MARKER_INTERVAL_S)
+        if (has_markers or part_count > 1) and (digest := _try_digest_row(kind, row)):
+            text = ""
+            if has_markers:
                 digest.add_row({"row_counts": np.asarray(split.row_counts, np.int64)})
-                text = digest.format_digest()
-                ranges = plan_ranges(weights, self._select_stored_ranges(text))
-            else:  # Idle executors share one part, which is stored as a whole, if at all.
-                text, ranges = "", plan_ranges(weights * part_count / weights.sum(), [])
-            if ranges != [UnitRange(0, unit_count)]:
-                self._queue_parts(ranges, build_rows, text)
+                text = digest.format_digest(self._options.input_version)
+                units = PartUnits(text, 0, unit_count) if self._stores_parts else None
+            if not is_long:  # Only idle executors share one part.
+                weights = weights * max(1, part_count) / weights.sum()
+            ranges = self._plan_ranges(weights, text)
+            if ranges != [UnitRange(0, unit_count, table_mask=self._table_mask)]:
+                self._queue_parts(ranges, build_rows, text, parts_append_markers=True)
                 return []
         return build_rows(0, unit_count) if self._is_whole_input and not is_long else None
 
     def _select_stored_ranges(self, digest: str) -> list[UnitRange]:
-        return select_stored_ranges(self._options.stored_parts * self._stores_parts, digest)
+        parts = self._options.stored_parts * self._stores_parts
+        return select_stored_ranges(
+            parts, digest, self._table_mask & ~self._stage.ordered_table_mask
+        )
+
+    def _plan_ranges(self, weights: NDArray[Any], digest: str) -> list[UnitRange]:
+        return plan_ranges(weights, self._select_stored_ranges(digest), self._table_mask)
 
     def _queue_parts(
-        self, ranges: list[UnitRange], build_rows: Callable[[int, int], list[Row]], digest: str
+        self,
+        ranges: list[UnitRange],
+        build_rows: Callable[[int, int], list[Row]],
+        digest: str,
+        *,
+        parts_append_markers: bool = False,
     ) -> None:
         self._begin_requeue()
         destination = Destination(requeue_offset=self._offset)
-        for start, stop, is_stored in ranges:
+        next_unit = 0
+        for start, stop, is_stored, table_mask in ranges:
             self._check_task()
+            self._output.select_tables(table_mask)
+            if not is_stored:
+                self._output.skip_rows(start - next_unit)
+                next_unit = stop
             first_index = None if is_stored else self._output.next_index
             for row in () if is_stored else build_rows(start, stop):
                 self._output.append_record(row, destination=destination)
             self._output.close_segment()
-            if digest and self._stores_parts:
+            if digest and self._stores_parts and (is_stored or not parts_append_markers):
                 self._output.append_marker(PartMarker(digest, start, stop, first_index))
 
     def _resume_pass(self, row: Row) -> Rows:
@@ -303,31 +367,38 @@ class InputSplitter:
         marker_rows = math.ceil(self._part_rows / _MARKERS_PER_PART)
         # None until a marker needs it, and empty if the row has none.
         digest: str | None = None
-        stored_ranges: list[UnitRange] = []
+        # The ranges that have not begun, the next one last. Empty if nothing is stored.
+        ranges: list[UnitRange] = []
         if self._options.stored_parts:
-            digest = _format_pass_digest(row)
-            stored_ranges = self._select_stored_ranges(digest)[::-1]
+            digest = self._format_pass_digest(row)
+            if stored_ranges := self._select_stored_ranges(digest):
+                ranges = list(fill_gaps(stored_ranges, sys.maxsize, self._table_mask))[::-1]
             records = chain.from_iterable(map(iterate_rows, records))
         start = index = first_child_index = 0
+        is_stored = False
         deadline_s = time.monotonic() + PART_S / _MARKERS_PER_PART
 
         def mark_rows() -> None:
             nonlocal digest, start, first_child_index, deadline_s
-            digest = _format_pass_digest(row) if digest is None else digest
+            digest = self._format_pass_digest(row) if digest is None else digest
             if digest and start < index:
                 output.append_marker(PartMarker(digest, start, index, first_child_index))
             start, first_child_index = index, output.next_index
             deadline_s = time.monotonic() + PART_S / _MARKERS_PER_PART
 
         for record in records:
-            if stored_ranges and index == stored_ranges[-1].start:
+            while ranges and index == ranges[-1].start:
                 mark_rows()
-                start = stored_ranges.pop().stop
-                output.append_marker(PartMarker(digest or "", index, start, None))
-                first_child_index = output.next_index
-            is_stored, index, held = index < start, index + count_rows(record), [record]
+                _, stop, is_stored, table_mask = ranges.pop()
+                output.select_tables(table_mask)
+                if is_stored:
+                    output.append_marker(PartMarker(digest or "", index, stop, None))
+                    first_child_index = output.next_index
+            index, held = index + count_rows(record), [record]
             del record
             if is_stored:
+                start = index
+                output.skip_rows(1)
                 self._check_task()
                 continue
             yield held.pop()
@@ -336,7 +407,6 @@ class InputSplitter:
         if start:
             mark_rows()
 
-
-def _format_pass_digest(row: Row) -> str:
-    digest = _try_digest_row("rows", row)
-    return digest.format_digest() if digest else ""
+    def _format_pass_digest(self, row: Row) -> str:
+        digest = _try_digest_row(f"{self._options.replay_role}rows", row)
+        return digest.format_digest(self._options.input_version) if digest else ""

@@ -21,6 +21,11 @@ class _SeedHook(_random.Random):
     """It follows `random.Random` in the method order, since modules may hold its bound methods."""
 
     watch_seed: Any = nullcontext
+    record_copy: Any = nullcontext
+
+    def getstate(self) -> Any:
+        self.record_copy()
+        return super().getstate()
 
     def seed(self, value: object = None) -> None:
         with self.watch_seed():
@@ -39,20 +44,28 @@ class MT19937(_NUMPY_RANDOM.MT19937):  # type: ignore[misc]
     """numpy requires this name of the global bit generator."""
 
     watch_seed: Any = nullcontext
+    record_copy: Any = nullcontext
 
     def _legacy_seeding(self, value: object) -> None:
         with self.watch_seed():
             super()._legacy_seeding(value)
 
-    def __setattr__(self, name: str, value: object) -> None:
+    @property
+    def state(self) -> Any:
+        self.record_copy()
+        return super().state
+
+    @state.setter
+    def state(self, value: object) -> None:
         with self.watch_seed():
-            super().__setattr__(name, value)
+            _NUMPY_RANDOM.MT19937.state.__set__(self, value)
 
 
 class DrawDetector:
     """Refuses a constructor that draws from a global generator while that has no seed here.
 
     A draw may be a weight, which must be equal in all executors, or a name, which must differ.
+    A copy of the state counts as a draw, unless the constructor restores the state.
     Create it before the stage's modules are imported, because they may set a seed too.
     """
 
@@ -67,17 +80,18 @@ class DrawDetector:
                 self._generator.state = _NUMPY_RANDOM.get_bit_generator().state
             _NUMPY_RANDOM.set_bit_generator(self._generator)
         self._unseeded_state = self._read_state()
-        self._is_seeded = self._has_drawn = False
+        self._is_seeded = self._has_drawn = self._has_copy = False
         self._generator.watch_seed = self._watch_seed
+        self._generator.record_copy = self._record_copy
 
     @contextmanager
     def check_constructor(self) -> Iterator[None]:
         self._record_draws()
-        self._has_drawn = False
+        self._has_drawn = self._has_copy = False
         yield
         self._record_draws()
-        self._generator.watch_seed = nullcontext
-        if self._has_drawn:
+        self._generator.watch_seed = self._generator.record_copy = nullcontext
+        if self._has_drawn or self._has_copy:
             name = self._module_name
             raise ConfigurationError(
                 f"its constructor draws from {name}, which the script has seeded, but that "
@@ -91,6 +105,10 @@ class DrawDetector:
         self._record_draws()
         yield
         self._is_seeded = self._read_state() != self._unseeded_state
+        self._has_copy &= self._is_seeded
+
+    def _record_copy(self) -> None:
+        self._has_copy |= not self._is_seeded
 
     def _record_draws(self) -> None:
         if not self._is_seeded:
@@ -98,8 +116,9 @@ class DrawDetector:
             self._unseeded_state = self._read_state()
 
     def _read_state(self) -> bytes:
-        is_python = self._module_name == "random"
-        return pickle.dumps(self._generator.getstate()[1] if is_python else self._generator.state)
+        if self._module_name == "random":
+            return pickle.dumps(_random.Random.getstate(self._generator))
+        return pickle.dumps(_NUMPY_RANDOM.MT19937.state.__get__(self._generator))
 
 
 @contextmanager

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 import lance
 import pyarrow as pa
@@ -82,7 +82,7 @@ class LanceFormat(TargetFormat):
         if not self.list_commits(listing):
             if record.generation > 1:
                 raise ForeignWriteError(self._target, "it has deleted _versions/")
-            return partial(self._overwrite, record, None) if record.generation else None
+            return partial(self._overwrite, record, None, []) if record.generation else None
         with self._translate_errors():
             step = self._plan_step(record, listing, self._open_dataset())
         return step and self._translate_errors()(step)
@@ -140,18 +140,33 @@ class LanceFormat(TargetFormat):
             finding = f"version {dataset.version} has other fragments or columns than the export"
             raise ForeignWriteError(self._target, finding)
         if record.has_new_schema or not fragments:
-            return partial(self._overwrite, record, dataset)
+            return partial(self._overwrite, record, dataset, [])
+        # Only Overwrite changes columns and fragments in one commit, but it drops the indexes.
+        if changed_names and not dataset.describe_indices():
+            names = {copy.name for copy in record.copies.values()}
+            retained = [fragment for name, fragment in fragments.items() if name in names]
+            return partial(self._overwrite, record, dataset, retained)
         if retyped_names := changed_names.intersection(dataset.schema.names):
             return partial(dataset.drop_columns, sorted(retyped_names))
         if changed_names:
             return partial(dataset.add_columns, list(map(schema.field, sorted(changed_names))))
         return partial(self._update, record, dataset, fragments)
 
-    def _overwrite(self, record: ExportRecord, dataset: lance.LanceDataset | None) -> None:
+    def _overwrite(
+        self,
+        record: ExportRecord,
+        dataset: lance.LanceDataset | None,
+        retained: list[FragmentMetadata],
+    ) -> None:
+        """Commit the record's schema and added copies, and the `retained` old fragments."""
         with self._translate_errors():
             schema = build_arrow_schema(record.schema)
-            template = _write_sample(schema).get_fragments()[0].metadata.files[0]
+            sample = _write_sample(schema)
+            template = sample.get_fragments()[0].metadata.files[0]
             fragments = _build_fragments(template, record.list_added_copies())
+            if dataset is not None and retained:
+                field_ids = _map_field_ids(dataset, sample)
+                fragments[:0] = [_renumber_fields(item, field_ids) for item in retained]
             index_names = (
                 [index.name for index in dataset.describe_indices()] if dataset is not None else []
             )
@@ -265,6 +280,31 @@ def _find_schema_error(schema: pa.Schema) -> str:
     except (OSError, ValueError, RuntimeError) as error:
         return str(error).partition(", /")[0]  # The location in Lance's source follows.
     return ""
+
+
+def _map_field_ids(old: lance.LanceDataset, new: lance.LanceDataset) -> dict[int, int]:
+    """Return the id in `new` of each field of `old` whose column has the same type in both."""
+
+    def list_ids(field: Any) -> list[int]:
+        return [field.id(), *(key for child in field.children() for key in list_ids(child))]
+
+    old_fields, new_fields = (
+        {field.name(): field for field in dataset.lance_schema.fields()} for dataset in (old, new)
+    )
+    field_ids: dict[int, int] = {}
+    for name in (field.name for field in {*old.schema} & {*new.schema}):
+        field_ids.update(zip(list_ids(old_fields[name]), list_ids(new_fields[name]), strict=True))
+    return field_ids
+
+
+def _renumber_fields(fragment: FragmentMetadata, field_ids: dict[int, int]) -> FragmentMetadata:
+    """Return `fragment` with the new ids of its fields. Lance reads the others as nulls."""
+    [file] = fragment.files
+    pairs = zip(file.fields, file.column_indices, strict=True)
+    columns = {field_ids[key]: index for key, index in pairs if key in field_ids}
+    versions = (file.file_major_version, file.file_minor_version)
+    file = DataFile(file.path, [*columns], [*columns.values()], *versions, file.file_size_bytes)
+    return FragmentMetadata(id=0, files=[file], physical_rows=fragment.physical_rows)
 
 
 def _build_fragments(template: DataFile, copies: list[FileCopy]) -> list[FragmentMetadata]:

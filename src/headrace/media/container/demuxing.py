@@ -9,6 +9,7 @@ import av
 from av.stream import Discard
 
 from headrace.media.container.files import search_file
+from headrace.media.container.misplaced_timestamps import repair_timestamps
 from headrace.media.container.restarts import remove_restarts
 from headrace.media.container.streams import OpenStream
 from headrace.media.validation.trailers import RAW_FORMATS, copy_packet, remove_trailer
@@ -19,13 +20,16 @@ _IVF_HEADER = re.compile(rb"DKIF")
 def demux_stream(source: OpenStream, on_error: Callable[[str], None]) -> Iterator["av.Packet[Any]"]:
     """Yield the packets of the stream that have data, without the restarts of an MPEG clock."""
     if source.has_discontinuities:
-        packets = remove_restarts(demux_program(source, on_error))
+        packets = demux_program(source, on_error)
+        if source.stream.type == "video":
+            packets = repair_timestamps(packets, source.stream)
+        packets = remove_restarts(packets)
         return (packet for packet in packets if packet.stream_index == source.stream.index)
     if source.format_name == "ivf":
         return _read_ivf_packets(source, on_error)
     packets = _read_packets(source, [source.stream], on_error)
     if source.format_name == "mov" and not source.stream.frames:
-        return _reveal_later_parts(packets)
+        return _reveal_later_recordings(packets)
     if source.format_name in RAW_FORMATS:
         return remove_trailer(packets, source.stream.cctx.name)
     return packets
@@ -41,15 +45,15 @@ def demux_program(
     return _read_packets(source, streams, on_error)
 
 
-def _reveal_later_parts(packets: Iterator["av.Packet[Any]"]) -> Iterator["av.Packet[Any]"]:
+def _reveal_later_recordings(packets: Iterator["av.Packet[Any]"]) -> Iterator["av.Packet[Any]"]:
     """FFmpeg hides the first fragment of each concatenated MP4 file, as if it were a repetition."""
-    first_dts, is_later_part = None, False
+    first_dts, is_later_recording = None, False
     for index, packet in enumerate(packets):
         first_dts = packet.dts if index == 0 else first_dts
-        is_later_part = packet.is_discard and (
-            is_later_part or (index > 0 and packet.dts == first_dts)
+        is_later_recording = packet.is_discard and (
+            is_later_recording or (index > 0 and packet.dts == first_dts)
         )
-        yield copy_packet(packet, packet.size) if is_later_part else packet
+        yield copy_packet(packet, packet.size) if is_later_recording else packet
 
 
 def _read_ivf_packets(

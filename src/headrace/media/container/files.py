@@ -15,8 +15,6 @@ _SHARED_FILE_LOCK = threading.RLock()
 
 
 class _ViewReader(io.RawIOBase):
-    """A seekable file over `read_range`, which takes an offset and a maximum size."""
-
     def __init__(self, read_range: Callable[[int, int], Any], size_bytes: int) -> None:
         self._read_range = read_range
         self._size_bytes = size_bytes
@@ -48,21 +46,26 @@ def open_reader(data: Any) -> BinaryIO:
     if isinstance(data, bytes):
         return io.BytesIO(data)  # It would copy any other buffer.
     view = memoryview(data).cast("B")
-    return io.BufferedReader(_ViewReader(lambda start, size: view[start : start + size], len(view)))
+    return open_ranges(lambda start, size: view[start : start + size], len(view))
 
 
-def open_view(file: BinaryIO, start_offset: int) -> BinaryIO:
-    """Return a new file over the bytes of `file` from `start_offset` on."""
+def open_ranges(read_range: Callable[[int, int], Any], size_bytes: int) -> BinaryIO:
+    """Return a file over `read_range`, which takes an offset and a maximum size."""
+    return io.BufferedReader(_ViewReader(read_range, size_bytes))
 
-    def read_range(offset: int, size_bytes: int) -> bytes:
+
+def open_view(file: BinaryIO, start_offset: int, omitted_bytes: int = 0) -> BinaryIO:
+    """Return a new file over `file` from `start_offset` on, without its last `omitted_bytes`."""
+
+    def read_range(offset: int, max_bytes: int) -> bytes:
         with _SHARED_FILE_LOCK:
             file.seek(start_offset + offset)
-            return file.read(size_bytes)
+            return file.read(max(0, min(max_bytes, size_bytes - offset)))
 
     with _SHARED_FILE_LOCK:
         file.seek(0, io.SEEK_END)
-        size_bytes = max(0, file.tell() - start_offset)
-    return io.BufferedReader(_ViewReader(read_range, size_bytes))
+        size_bytes = max(0, file.tell() - start_offset - omitted_bytes)
+    return open_ranges(read_range, size_bytes)
 
 
 def search_file(file: BinaryIO, pattern: re.Pattern[bytes], offset: int = 0) -> list[int]:

@@ -26,10 +26,12 @@ _COPIED_BOXES = {
     b"minf": (b"vmhd", b"dinf", b"stbl"),
     b"stbl": (b"stsd",),
 }
+# What FFmpeg may take from the first samples when it opens a file.
+_PROBED_ATTRIBUTES = ("sample_aspect_ratio", "chroma_sample_location", *COLOR_TAGS)
 # What FFmpeg passes from the container to a decoder, except that which each bitstream replaces.
 _DECODER_ATTRIBUTES = (
     *("name", "codec_tag", "extradata", "coded_side_data", "bits_per_coded_sample"),
-    *("width", "height", "sample_aspect_ratio", "chroma_sample_location", *COLOR_TAGS),
+    *("width", "height", *_PROBED_ATTRIBUTES),
 )
 
 
@@ -38,17 +40,18 @@ class TrackHeader(NamedTuple):
 
     Attributes:
         data: An MP4 file with that track alone, and without samples.
-        reorder_depth: What FFmpeg has estimated from the timestamps of the samples.
+        decoder_values: What FFmpeg has learned from the timestamps or from the first samples.
     """
 
     data: bytes
-    reorder_depth: int
+    decoder_values: dict[str, Any]
 
     @contextmanager
     def open_stream(self) -> Iterator[OpenStream]:
         damage = DamageLog(is_tolerated=False)
         with open_stream(io.BytesIO(self.data), "video", damage, is_header=True) as source:
-            source.stream.cctx.reorder_depth = self.reorder_depth
+            for name, value in self.decoder_values.items():
+                setattr(source.stream.cctx, name, value)
             yield source
 
 
@@ -69,12 +72,23 @@ def pin_header(file: BinaryIO) -> None:
             return
 
 
+def is_fragmented(file: BinaryIO) -> bool:
+    """Return whether `file` is an MP4 file whose header announces movie fragments."""
+    file_bytes = file.seek(0, io.SEEK_END) if read_at(file, 4, 4) == b"ftyp" else 0
+    for box_type, offset, end_offset in iterate_boxes(file, 0, file_bytes):
+        if box_type in (b"mdat", b"moov"):
+            children = iterate_boxes(file, offset, min(end_offset, file_bytes))
+            return box_type == b"moov" and any(child[0] == b"mvex" for child in children)
+    return False
+
+
 def build_track_header(source: OpenStream) -> TrackHeader | None:
     """Return the header of `source`, or None if its decoder also depends on the first packets."""
     with preserve_offset(source.file):
         file_range = (0, source.file.seek(0, io.SEEK_END))
         data = _copy_boxes(source.file, file_range, (b"ftyp", b"moov"), source.stream.index)
-    header = TrackHeader(data, source.stream.cctx.reorder_depth)
+    names = ("reorder_depth", *_PROBED_ATTRIBUTES)
+    header = TrackHeader(data, {name: getattr(source.stream.cctx, name) for name in names})
     try:
         with header.open_stream() as copy:
             return header if _describe_stream(copy) == _describe_stream(source) else None

@@ -35,6 +35,7 @@ class PacketTable(NamedTuple):
             frames.
         is_scanned: The table comes from the packets, which have been inspected. Otherwise it
             comes from the index of an MP4 file, and has no `order_counts`.
+        has_exact_ranges: Each packet is only the bytes at its offset, so it needs no demuxer.
     """
 
     pts: NDArray[np.int64]
@@ -44,6 +45,7 @@ class PacketTable(NamedTuple):
     is_discarded: NDArray[np.bool_]
     order_counts: dict[int, OrderCount]
     is_scanned: bool = False
+    has_exact_ranges: bool = True
 
     def select_packets(self, indices: NDArray[np.int64]) -> "PacketTable":
         """Return a table of only those packets, without `order_counts`."""
@@ -55,6 +57,7 @@ class PacketTable(NamedTuple):
             self.is_discarded[indices],
             {},
             self.is_scanned,
+            self.has_exact_ranges,
         )
 
 
@@ -100,7 +103,7 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
     entries: list[_Entry] = []
     order_counts: dict[int, OrderCount] = {}
     parameters = ParameterTracker(source.stream.cctx)
-    late_count = 0
+    late_count, has_exact_ranges = 0, source.format_name == "mov"
     try:
         for packet in reader.scan_packets():
             headers = parameters.inspect_packet(packet)
@@ -110,9 +113,9 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
             is_counted = packet.is_keyframe and late_count <= MAX_REORDER_DEPTH
             if is_counted and (order_count := parameters.parse_order_count(headers)):
                 order_counts[len(entries)] = order_count
-            entries.append(
-                (packet.pts, packet.pos or 0, packet.size, packet.is_keyframe, packet.is_discard)
-            )
+            has_exact_ranges = has_exact_ranges and not list(packet.iter_sidedata())
+            flags = reader.is_marked_keyframe(packet), packet.is_discard
+            entries.append((packet.pts, packet.pos or 0, packet.size, *flags))
             is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
             late_count = late_count + 1 if is_late else 0
             # The leading pictures of the last counted keyframe must be in the table too.
@@ -120,7 +123,8 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
                 break
     except MediaError:
         return None
-    return _build_table(entries, order_counts)._replace(is_scanned=True) if entries else None
+    table = _build_table(entries, order_counts)
+    return table._replace(is_scanned=True, has_exact_ranges=has_exact_ranges) if entries else None
 
 
 def _build_table(entries: Iterable[_Entry], order_counts: dict[int, OrderCount]) -> PacketTable:

@@ -28,7 +28,11 @@ from headrace.media.validation.declared_size import (
     is_flac_excerpt,
     list_matroska_ends,
 )
-from headrace.media.validation.later_parts import has_equal_live_parts, has_later_part
+from headrace.media.validation.later_recordings import (
+    has_equal_live_recordings,
+    has_later_recording,
+)
+from headrace.media.validation.output_order import OutputOrderTracker
 from headrace.media.validation.pictures import PictureTracker
 from headrace.media.validation.sequences import SequenceTracker
 from headrace.media.validation.skipped_packets import TAG_PREFIXES, GapTracker
@@ -85,6 +89,7 @@ class StreamDecoder:
         )
         self._parser = HeaderParser(source.stream.cctx)
         self._sequences = SequenceTracker(source.stream.cctx)
+        self._output_order = OutputOrderTracker(source.stream.cctx)
         self._gaps = GapTracker(source)
         self._follows_join = False
         self._keyframe_pts: int | None = None
@@ -95,12 +100,12 @@ class StreamDecoder:
         self._packet_count = self._size_bytes = self._last_pts = 0
         # The offset of the last packet before any damage.
         self._last_offset: int | None = None
-        self._part_ends: list[int] = []
+        self._recording_ends: list[int] = []
         if source.format_name == "matroska" and source.excess_bytes:
             with preserve_offset(source.file):
-                self._part_ends = list_matroska_ends(source.file)
+                self._recording_ends = list_matroska_ends(source.file)
         # The indexes of the concatenated Matroska files that have given a packet.
-        self._part_indices: set[int] = set()
+        self._recording_indices: set[int] = set()
 
     def decode_frames(self) -> Iterator[tuple[Any, float]]:
         """Yield each frame and its time in seconds since the start of the file."""
@@ -133,17 +138,38 @@ class StreamDecoder:
         """Return whether both the container and the codec mark `frame` as a keyframe."""
         return bool(frame.key_frame) and frame.pts in self._all_keyframe_pts
 
+    def is_marked_keyframe(self, packet: "av.Packet[Any]") -> bool:
+        """Return the flag in the index of an MP4 file, which FFmpeg's parser may have replaced."""
+        keyframe_offsets, last_offset = self._mp4_index
+        if packet.pos is None or packet.pos > last_offset:
+            return packet.is_keyframe
+        return packet.pos in keyframe_offsets
+
+    @cached_property
+    def _mp4_index(self) -> tuple[set[int], int]:
+        """The offsets of the keyframes, and that of the last packet. Fragments have no index."""
+        has_index = self._source.format_name == "mov" and self._stream.frames
+        entries = self._stream.index_entries if has_index else []
+        keyframe_offsets = {entry.pos for entry in entries if entry.is_keyframe}
+        return keyframe_offsets, max((entry.pos for entry in entries), default=-1)
+
     def _decode_packets(self) -> Iterator[Any]:
         for packet in self._demux_packets():
+            if packet is not None:
+                self._output_order.add_packet(packet)
             for frame in self._decode_packet(packet):
                 self._pictures.add_frame(frame)
                 self._sequences.correct_frame(frame)
+                if not self._output_order.check_frame(frame):
+                    self._damage.report_damage(
+                        f"the file is corrupt: its frames near packet {self._packet_count} are out "
+                        "of order, as after a join without the later recording's parameter sets"
+                    )
                 yield frame
 
     def _demux_packets(self) -> Iterator["av.Packet[Any] | None"]:
         """Yield the packets, and then None."""
-        self._check_log(self._source.open_log)
-        packets = demux_stream(self._source, self._suspect_damage)
+        packets = self._start_demuxer()
         gap_index, is_in_cut_unit = None, False
         while True:
             with av.logging.Capture() as log_records:
@@ -165,17 +191,26 @@ class StreamDecoder:
                 gap_index = self._packet_count
             if gap_index is not None and self._packet_count >= gap_index + _MAX_PACKETS_BEFORE_JOIN:
                 self._damage.report_damage(f"the file is corrupt: packet {gap_index} has a gap")
-            self._gaps.add_packet(packet)
-            self._packet_count += 1
-            self._size_bytes += packet.size
-            self._last_pts = packet.pts or 0
-            if packet.pos is not None and not self._suspected_cause:
-                self._last_offset = packet.pos
-            if self._part_ends:
-                self._part_indices.add(bisect.bisect(self._part_ends, packet.pos or 0))
+            self._count_packet(packet)
+
+    def _start_demuxer(self) -> Iterator["av.Packet[Any]"]:
+        self._check_log(self._source.open_log)
+        return demux_stream(self._source, self._suspect_damage)
+
+    def _count_packet(self, packet: "av.Packet[Any]") -> None:
+        self._gaps.add_packet(packet)
+        self._packet_count += 1
+        self._size_bytes += packet.size
+        self._last_pts = packet.pts or 0
+        if (offset := packet.pos) is not None and not self._suspected_cause:
+            self._last_offset = offset
+        if self._recording_ends:
+            self._recording_indices.add(bisect.bisect(self._recording_ends, offset or 0))
 
     def _decode_packet(self, packet: "av.Packet[Any] | None") -> Iterator[Any]:
         slice_type = None
+        if packet is not None and self._is_video and self.is_marked_keyframe(packet):
+            self._all_keyframe_pts.add(packet.pts)
         if packet is not None and packet.is_keyframe and self._is_video:
             headers = self._parser.parse_headers(memoryview(packet))
             parameters, slice_type = headers.sequence_parameters, headers.slice_type
@@ -185,7 +220,6 @@ class StreamDecoder:
             self._sequences.add_keyframe(packet, parameters)
             self._is_starting = self._follows_join = False
             self._keyframe_pts = packet.pts
-            self._all_keyframe_pts.add(packet.pts)
         elif packet is not None and self._pictures.is_at_hevc_start:
             slice_type = self._parser.parse_headers(memoryview(packet)).slice_type
         if packet is not None and self._is_starting and self._is_indexed_as_keyframe(packet):
@@ -195,12 +229,25 @@ class StreamDecoder:
         yield from self._send_packet(packet)
 
     def _send_packet(self, packet: "av.Packet[Any] | None") -> list[Any]:
-        cause, frames = None, []
         with av.logging.Capture() as log_records:
-            try:
-                frames = self._stream.decode(packet)
-            except av.FFmpegError as error:
-                cause = error.strerror
+            frames, cause = self._call_decoder(packet)
+        return self._check_frames(packet, frames, cause, log_records)
+
+    def _call_decoder(self, packet: "av.Packet[Any] | None") -> tuple[list[Any], str | None]:
+        """Return the frames and the decoder's error."""
+        try:
+            return self._stream.decode(packet), None
+        except av.FFmpegError as error:
+            return [], error.strerror
+
+    def _check_frames(
+        self,
+        packet: "av.Packet[Any] | None",
+        frames: list[Any],
+        cause: str | None,
+        log_records: LogRecords,
+    ) -> list[Any]:
+        """Return the usable `frames` of `packet`, and report or suspect any damage."""
         if packet is not None and packet.is_corrupt and self._source.format_name != "mpegts":
             cause = "the packet is incomplete"
         cause = cause or self._find_logged_error(log_records)
@@ -254,14 +301,14 @@ class StreamDecoder:
         # The FLV demuxer reads on after the declared end.
         if not message or (self._source.format_name == "flv" and self._source.excess_bytes):
             return
-        if _LIVE_SEGMENT_MESSAGE in message and self._has_equal_live_parts:
+        if _LIVE_SEGMENT_MESSAGE in message and self._has_equal_live_recordings:
             self._check_log([record for record in log_records if record[2].strip() != message])
         elif not (self._may_stop_anywhere and _END_OF_FILE_MESSAGE.search(message)):
             self._suspect_damage(message)
 
     @cached_property
-    def _has_equal_live_parts(self) -> bool:
-        return has_equal_live_parts(self._source)
+    def _has_equal_live_recordings(self) -> bool:
+        return has_equal_live_recordings(self._source)
 
     def _suspect_damage(self, cause: str) -> None:
         self._suspected_cause = self._suspected_cause or f"the file is corrupt: {cause}"
@@ -277,12 +324,13 @@ class StreamDecoder:
         source, stream = self._source, self._stream
         if missing_count := self._pictures.count_missing_frames():
             return f"{missing_count} of its {self._packet_count} packets give no frame"
-        if len(self._part_indices) < len(self._part_ends):
-            return f"only {len(self._part_indices)} of its {len(self._part_ends)} parts can be read"
+        if len(self._recording_indices) < len(self._recording_ends):
+            count = len(self._recording_ends)
+            return f"only {len(self._recording_indices)} of its {count} recordings can be read"
         if offset := self._gaps.find_skipped_offset():
             return f"the packet at byte {offset} has an invalid header"
-        if self._last_offset and has_later_part(source, self._last_offset):
-            return f"FFmpeg cannot continue its {stream.type} with the stream of a later part"
+        if self._last_offset and has_later_recording(source, self._last_offset):
+            return f"FFmpeg cannot continue its {stream.type} with the stream of a later recording"
         if source.format_name in ("mov", "avi") and source.has_declared_size:
             indexed_bytes = sum(entry.size for entry in stream.index_entries)
             if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":

@@ -15,13 +15,13 @@ import av
 MAX_JITTER_S = 0.1
 _MAX_GAP_S = 10.0
 _MAX_INTERLEAVING_S = 1.0
-_MAX_LOOKAHEAD_PACKETS = 256
+MAX_LOOKAHEAD_PACKETS = 256
 # A restart up to this size may be jitter too, so later gaps reverse it.
 MAX_REVERSIBLE_STEP_S = 1.0
 
 
 @dataclass
-class StreamPosition:
+class StreamTimeline:
     """The offset of one stream, and the times of its last packet or frame with that offset.
 
     Attributes:
@@ -34,23 +34,13 @@ class StreamPosition:
     start_s: float = -math.inf
     end_s: float = -math.inf
     gap_s: float = 0.0
-    _part_start_s: float = math.inf
+    _recording_start_s: float = math.inf
     _last_step_s: float = 0.0
     _reversible_s: float = 0.0
 
     def is_step_back(self, declared_s: float) -> bool:
         """Return whether `declared_s` is earlier than the last time by more than jitter."""
         return declared_s + self.offset_s < min(self.start_s, self.end_s - MAX_JITTER_S)
-
-    def repeats_part_start(self, declared_s: float) -> bool:
-        """Return whether `declared_s` repeats the last time, which is that of a part's start."""
-        is_at_start = declared_s <= self._part_start_s + MAX_JITTER_S
-        return is_at_start and declared_s + self.offset_s == self.start_s
-
-    def skip_to_repetition(self, declared_s: float) -> None:
-        """If only the part's first packet precedes `declared_s`, move it to that time."""
-        if self.start_s == self._part_start_s + self.offset_s < declared_s + self.offset_s:
-            self.advance_clock(declared_s, self.end_s - self.start_s)
 
     def cancel_gap(self, declared_s: float) -> bool:
         """Step back if that returns to the clock before the last gap, which was then no gap."""
@@ -62,22 +52,22 @@ class StreamPosition:
         return True
 
     def may_be_jitter(self, declared_s: float) -> bool:
-        """Return whether a step back is short, and does not lead to the start of the last part."""
+        """Return whether a step back is short, and does not reach the last recording's start."""
         is_short = 0 < self.end_s - declared_s - self.offset_s <= MAX_REVERSIBLE_STEP_S
-        return is_short and declared_s > self._part_start_s + MAX_JITTER_S
+        return is_short and declared_s > self._recording_start_s + MAX_JITTER_S
 
     def restart_clock(self, declared_s: float, offset_s: float) -> None:
         self._last_step_s = offset_s - self.offset_s
         if self.may_be_jitter(declared_s):
             self._reversible_s = min(self._reversible_s + self._last_step_s, MAX_REVERSIBLE_STEP_S)
         else:
-            self._reversible_s, self._part_start_s = 0.0, declared_s
+            self._reversible_s, self._recording_start_s = 0.0, declared_s
         self.offset_s, self.gap_s = offset_s, 0.0
         self.start_s = self.end_s = -math.inf
 
     def advance_clock(self, declared_s: float, duration_s: float) -> None:
         """Record the next packet or frame. The gap before it may reverse earlier restarts."""
-        self._part_start_s = min(self._part_start_s, declared_s)
+        self._recording_start_s = min(self._recording_start_s, declared_s)
         gap_s = declared_s + self.offset_s - self.end_s
         if 0 < duration_s / 2 < gap_s < math.inf:
             is_return = abs(gap_s - self._last_step_s) <= MAX_JITTER_S
@@ -140,7 +130,7 @@ def remove_restarts(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.Packet[
             if not starts_early.setdefault(packet.stream_index, is_early) and is_early:
                 early_packets.append((packet, dts, pts))
         held_packets.append(packet)
-        if not early_packets or len(held_packets) >= _MAX_LOOKAHEAD_PACKETS:
+        if not early_packets or len(held_packets) >= MAX_LOOKAHEAD_PACKETS:
             yield from held_packets
             held_packets, early_packets = [], []
     yield from held_packets
@@ -150,74 +140,64 @@ def _pair_with_offsets(
     packets: Iterable["av.Packet[Any]"],
 ) -> Iterator[tuple["av.Packet[Any]", int]]:
     """Yield each packet with the number of ticks to add to its DTS."""
-    positions: dict[int, StreamPosition] = {}
+    timelines: dict[int, StreamTimeline] = {}
     # The stream that restarted first sets the offset, which keeps the others in sync.
-    leader, file_end_s = StreamPosition(), None
-    queue, last_pts = _PacketQueue(packets), dict[int, int | None]()
+    leader, file_end_s = StreamTimeline(), None
+    queue = _PacketQueue(packets)
     for packet in queue.pop_packets():
-        if packet.stream_index not in positions:
-            positions[packet.stream_index] = StreamPosition(leader.restart_count, leader.offset_s)
-        position, tick_s = positions[packet.stream_index], float(packet.time_base)
+        if packet.stream_index not in timelines:
+            timelines[packet.stream_index] = StreamTimeline(leader.restart_count, leader.offset_s)
+        timeline, tick_s = timelines[packet.stream_index], float(packet.time_base)
         if packet.dts is not None:
+            if packet.pts is not None and packet.pts < packet.dts:
+                # FFmpeg derives a missing DTS from earlier packets, also across a restart.
+                packet.dts = packet.pts
             declared_s = packet.dts * tick_s
             file_end_s = declared_s if file_end_s is None else file_end_s
-            has_same_pts = packet.pts is not None and packet.pts == last_pts.get(
-                packet.stream_index
-            )
-            if has_same_pts and packet.pts == packet.dts and _is_mpeg2_keyframe(packet):
-                # FFmpeg gives the first picture an earlier DTS than a repetition of it.
-                position.skip_to_repetition(declared_s)
-            is_repeated = packet.is_keyframe and position.repeats_part_start(declared_s)
-            is_repeated &= packet.pts == last_pts.get(packet.stream_index)
-            last_pts[packet.stream_index] = packet.pts
-            if (
-                (is_repeated and packet.stream and packet.stream.type == "video")
-                or declared_s + position.offset_s > file_end_s + _MAX_GAP_S
-                or (position.is_step_back(declared_s) and not position.cancel_gap(declared_s))
+            if declared_s + timeline.offset_s > file_end_s + _MAX_GAP_S or (
+                timeline.is_step_back(declared_s) and not timeline.cancel_gap(declared_s)
             ):
-                offset_s = max(position.end_s, file_end_s - _MAX_INTERLEAVING_S) - declared_s
-                is_first = position.restart_count == leader.restart_count
-                if position.may_be_jitter(declared_s):
-                    offset_s = position.end_s - declared_s
+                offset_s = max(timeline.end_s, file_end_s - _MAX_INTERLEAVING_S) - declared_s
+                is_first = timeline.restart_count == leader.restart_count
+                if timeline.may_be_jitter(declared_s):
+                    offset_s = timeline.end_s - declared_s
                 elif is_first or abs(offset_s - leader.offset_s) > _MAX_GAP_S:
-                    offset_s = _align_offset(offset_s, positions, packet, queue.peek_packets())
-                    position.restart_count, leader = leader.restart_count + 1, position
+                    offset_s = _align_offset(offset_s, timelines, packet, queue.peek_packets())
+                    timeline.restart_count, leader = leader.restart_count + 1, timeline
                 else:
-                    position.restart_count = leader.restart_count
-                    offset_s = max(leader.offset_s, position.end_s - declared_s)
-                position.restart_clock(declared_s, offset_s)
-            position.advance_clock(declared_s, (packet.duration or 0) * tick_s)
-            file_end_s = max(file_end_s, position.end_s)
-        yield packet, round(position.offset_s / tick_s)
-
-
-def _is_mpeg2_keyframe(packet: "av.Packet[Any]") -> bool:
-    context = packet.stream.codec_context if packet.is_keyframe and packet.stream else None
-    return context is not None and context.name in ("mpeg1video", "mpeg2video")
+                    timeline.restart_count = leader.restart_count
+                    offset_s = max(leader.offset_s, timeline.end_s - declared_s)
+                timeline.restart_clock(declared_s, offset_s)
+            timeline.advance_clock(declared_s, (packet.duration or 0) * tick_s)
+            file_end_s = max(file_end_s, timeline.end_s)
+        else:
+            # In MPEG-PS, only the first packet that starts in a PES packet has timestamps.
+            timeline.end_s += (packet.duration or 0) * tick_s
+        yield packet, round(timeline.offset_s / tick_s)
 
 
 def _align_offset(
     offset_s: float,
-    positions: dict[int, StreamPosition],
+    timelines: dict[int, StreamTimeline],
     first_packet: "av.Packet[Any]",
     packets: Iterator["av.Packet[Any]"],
 ) -> float:
     """Return `offset_s`, or a larger one if another stream that restarts needs it to continue."""
-    pending = {index: copy.copy(position) for index, position in positions.items()}
+    pending = {index: copy.copy(timeline) for index, timeline in timelines.items()}
     del pending[first_packet.stream_index]
     required_s = offset_s
-    for packet in itertools.islice(packets, _MAX_LOOKAHEAD_PACKETS if pending else 0):
-        if packet.dts is None or not (position := pending.get(packet.stream_index)):
+    for packet in itertools.islice(packets, MAX_LOOKAHEAD_PACKETS if pending else 0):
+        if packet.dts is None or not (timeline := pending.get(packet.stream_index)):
             continue
         declared_s = float(packet.dts * packet.time_base)
-        is_near = declared_s + position.offset_s <= position.end_s + _MAX_GAP_S
+        is_near = declared_s + timeline.offset_s <= timeline.end_s + _MAX_GAP_S
         if is_near and (
-            position.may_be_jitter(declared_s) or not position.is_step_back(declared_s)
+            timeline.may_be_jitter(declared_s) or not timeline.is_step_back(declared_s)
         ):
-            position.advance_clock(declared_s, float((packet.duration or 0) * packet.time_base))
+            timeline.advance_clock(declared_s, float((packet.duration or 0) * packet.time_base))
             continue
-        if position.end_s - declared_s <= offset_s + _MAX_GAP_S:
-            required_s = max(required_s, position.end_s - declared_s)
+        if timeline.end_s - declared_s <= offset_s + _MAX_GAP_S:
+            required_s = max(required_s, timeline.end_s - declared_s)
         del pending[packet.stream_index]
         if not pending:
             break
@@ -225,18 +205,20 @@ def _align_offset(
 
 
 def measure_restart_steps(packets: Iterable["av.Packet[Any]"]) -> list[float]:
-    """Return, for each restart of all streams, the step that puts it after the previous part."""
-    # The start and the end of each part of each stream.
+    """Return, for each restart of all streams, its step to the end of the previous recording."""
+    # The start and the end of each recording of each stream.
     spans: dict[int, list[list[float]]] = {}
     for packet in packets:
         if packet.pts is None:
             continue
         start_s = float(packet.pts * packet.time_base)
-        parts = spans.setdefault(packet.stream_index, [[start_s, start_s]])
-        if packet.is_keyframe and start_s < parts[-1][1] - MAX_REVERSIBLE_STEP_S:
-            parts.append([start_s, start_s])
-        parts[-1][1] = max(parts[-1][1], start_s + float((packet.duration or 0) * packet.time_base))
-    if len({len(parts) for parts in spans.values()}) != 1:
+        recordings = spans.setdefault(packet.stream_index, [[start_s, start_s]])
+        if packet.is_keyframe and start_s < recordings[-1][1] - MAX_REVERSIBLE_STEP_S:
+            recordings.append([start_s, start_s])
+        recordings[-1][1] = max(
+            recordings[-1][1], start_s + float((packet.duration or 0) * packet.time_base)
+        )
+    if len({len(recordings) for recordings in spans.values()}) != 1:
         return []
     return [
         max(end_s for _, end_s in previous) - min(start_s for start_s, _ in following)

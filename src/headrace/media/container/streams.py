@@ -1,9 +1,11 @@
 """Opening the main video or audio stream of a file with FFmpeg."""
 
 import io
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
+from functools import cached_property
 from operator import attrgetter
 from types import SimpleNamespace
 from typing import Any, BinaryIO, Literal
@@ -38,8 +40,12 @@ _CONTAINER_OPTIONS = {
 _PROBE_OPTIONS = {"max_pixels": str(MAX_FRAME_PIXELS)}
 _NO_PROBE_OPTIONS = {"codec_whitelist": "none"}
 _MAX_PROBED_TAG_BYTES = 512 * KIB
+_CHUNKED_AUDIO = re.compile(rb"RIF[FX]....WAVE|caff", re.DOTALL)
+# FFmpeg recognizes MPEG-TS only from this size on.
+_TRANSPORT_PROBE_BYTES = 2040
+_SHORT_TRANSPORT_STREAM = re.compile(rb"(\x47.{187}){3,10}", re.DOTALL)
 # As much as the ffmpeg command reads before it selects a stream.
-_PROBE_BYTES = 5_000_000
+PROBE_BYTES = 5_000_000
 
 LogRecords = list[tuple[int, str, str]]
 
@@ -59,7 +65,7 @@ class OpenStream:
     excess_bytes: int | None
     open_log: LogRecords
 
-    @property
+    @cached_property
     def format_name(self) -> str:
         return self.container.format.name.partition(",")[0]
 
@@ -99,13 +105,22 @@ def open_stream(
 
     With `is_header`, `file` is an MP4 header whose packets the caller reads from elsewhere.
     """
-    excess_bytes = _measure_excess(file, damage)
+    with open_optional_stream(file, kind, damage, is_header) as source:
+        if source is None:
+            raise MediaError(f"the file has no {kind} stream")
+        yield source
+
+
+@contextmanager
+def open_optional_stream(
+    file: BinaryIO, kind: Literal["video", "audio"], damage: DamageLog, is_header: bool = False
+) -> Iterator[OpenStream | None]:
+    """Like `open_stream`, but yield None for a readable file without a `kind` stream."""
+    excess_bytes = measure_excess(file, damage)
     head = read_at(file, 0, 8)
     # The index of an MP4 file says all that FFmpeg would learn by decoding the first frames.
     is_indexed = kind == "video" and head.endswith(b"ftyp") and excess_bytes is not None
-    if excess_bytes and excess_bytes > 0 and head.startswith(b"GIF8"):
-        # FFmpeg would decode what follows the trailer.
-        file = io.BytesIO(read_at(file, 0, -1)[:-excess_bytes])
+    file = hide_excess(file, excess_bytes)
     # Some components report damage only in the log, which `av.logging.Capture` collects.
     if (av.logging.get_level() or 0) < av.logging.ERROR:
         av.logging.set_level(av.logging.ERROR)
@@ -122,13 +137,35 @@ def open_stream(
                 with av.logging.Capture() as open_log:
                     container = _open_container(file)
         with container:
-            stream = _select_stream(file, container, kind)
+            if (stream := select_stream(file, container, kind)) is None:
+                yield None
+                return
+            if stream.cctx is None:
+                raise MediaError(f"FFmpeg has no decoder for the file's {kind} stream")
+            for other in container.streams:
+                other.discard = Discard.default if other.index == stream.index else Discard.all
             _configure_decoder(stream.cctx, damage)
             yield OpenStream(file, container, stream, excess_bytes, open_log)
     except av.FFmpegError as error:
         raise MediaError(
             f"the file is corrupt, truncated or not in a supported {kind} format: {error.strerror}"
         ) from error
+
+
+def hide_excess(file: BinaryIO, excess_bytes: int | None) -> BinaryIO:
+    """Return `file` without the bytes after its declared size, if FFmpeg would misread them."""
+    if not excess_bytes or excess_bytes < 0:
+        return file
+    head, tail = read_at(file, 0, 12), read_at(file, file.seek(0, io.SEEK_END) - excess_bytes, 12)
+    # It decodes what follows a GIF file, and visits zeros after WAV or CAF as empty chunks.
+    is_misread = head.startswith(b"GIF8") or (_CHUNKED_AUDIO.match(head) and tail == bytes(12))
+    return open_view(file, 0, excess_bytes) if is_misread else file
+
+
+def open_headers(file: BinaryIO, *, probes_packets: bool) -> InputContainer:
+    """Open `file` for its properties. Without `probes_packets`, FFmpeg reads only one packet."""
+    options = _PROBE_OPTIONS if probes_packets else {**_NO_PROBE_OPTIONS, "probesize": "32"}
+    return _open_container(file, options)
 
 
 def open_transport_stream(data: bytes) -> InputContainer:
@@ -143,6 +180,8 @@ def _open_container(
         # FFmpeg would take the file for MP3. It still reads the tag, which may trim the audio.
         with _open_container(open_view(file, tag_bytes), _NO_PROBE_OPTIONS) as untagged:
             format_name = untagged.format.name.partition(",")[0]
+    elif _SHORT_TRANSPORT_STREAM.fullmatch(read_at(file, 0, _TRANSPORT_PROBE_BYTES)):
+        format_name = "mpegts"
     file.seek(0)
     container: InputContainer = av.open(
         _hide_name(file), "r", format_name, options=options, container_options=_CONTAINER_OPTIONS
@@ -155,7 +194,7 @@ def _hide_name(file: BinaryIO) -> Any:
     return SimpleNamespace(read=file.read, seek=file.seek, tell=file.tell)
 
 
-def _measure_excess(file: BinaryIO, damage: DamageLog) -> int | None:
+def measure_excess(file: BinaryIO, damage: DamageLog) -> int | None:
     """Return the size of `file` less its declared size, and report a negative result."""
     file_bytes = file.seek(0, io.SEEK_END)
     if not file_bytes:
@@ -173,26 +212,22 @@ def _measure_excess(file: BinaryIO, damage: DamageLog) -> int | None:
     return None if declared_bytes is None else file_bytes - declared_bytes
 
 
-def _select_stream(
-    file: BinaryIO, container: InputContainer, kind: Literal["video", "audio"]
+def select_stream(
+    file: BinaryIO | None, container: InputContainer, kind: Literal["video", "audio"]
 ) -> Any:
-    candidates: list[Any] = [
+    """Return the main `kind` stream or None. With `file`, audio without packets ranks last."""
+    streams: list[Any] = [
         stream
         for stream in container.streams
         if stream.type == kind and Disposition.attached_pic not in stream.disposition
     ]
-    if not candidates:
-        raise MediaError(f"the file has no {kind} stream")
     # Phones record spatial audio, which FFmpeg cannot decode, beside a stereo track.
-    if not (candidates := [stream for stream in candidates if stream.cctx is not None]):
-        raise MediaError(f"FFmpeg has no decoder for the file's {kind} stream")
-    if kind == "audio" and len(candidates) > 1:
+    if not (candidates := [stream for stream in streams if stream.cctx is not None]):
+        return next(iter(streams), None)
+    if file and kind == "audio" and len(candidates) > 1:
         indices = _find_started_streams(file, {stream.index for stream in candidates})
         candidates = [stream for stream in candidates if stream.index in indices] or candidates
-    selected_stream = max(candidates, key=_rank_video if kind == "video" else _rank_audio)
-    for stream in container.streams:
-        stream.discard = Discard.default if stream.index == selected_stream.index else Discard.all
-    return selected_stream
+    return max(candidates, key=_rank_video if kind == "video" else _rank_audio)
 
 
 def _find_started_streams(file: BinaryIO, indices: set[int]) -> set[int]:
@@ -206,7 +241,7 @@ def _find_started_streams(file: BinaryIO, indices: set[int]) -> set[int]:
     ):
         for packet in filter(attrgetter("size"), container.demux()):
             pending_indices.discard(packet.stream_index)
-            if not pending_indices or (size_bytes := size_bytes + packet.size) > _PROBE_BYTES:
+            if not pending_indices or (size_bytes := size_bytes + packet.size) > PROBE_BYTES:
                 break
     return indices - pending_indices
 

@@ -14,7 +14,7 @@ from headrace.media.container.demuxing import demux_program, demux_stream
 from headrace.media.container.restarts import (
     MAX_JITTER_S,
     MAX_REVERSIBLE_STEP_S,
-    StreamPosition,
+    StreamTimeline,
     measure_restart_steps,
 )
 from headrace.media.container.streams import AUDIO_FORMATS, OpenStream
@@ -53,7 +53,8 @@ class FrameClock(StreamClock):
         self._damage = damage
         # FFmpeg computes their timestamps from byte offsets, which is wrong for ADPCM.
         self._counts_samples = source.format_name in AUDIO_FORMATS
-        self._position = StreamPosition()
+        self._is_mpeg_video = source.has_discontinuities and source.stream.type == "video"
+        self._timeline = StreamTimeline()
         self._time_s = self._expected_time_s = 0.0
         self._has_frame = False
         # After one wrong presentation timestamp, FFmpeg's best effort is the decoding timestamp.
@@ -73,7 +74,7 @@ class FrameClock(StreamClock):
                 yield held_frame, self._advance_clock(held_frame, held_s)
                 held_frame = None
             declared_s = self._read_declared_time(frame)
-            if declared_s is not None and self._follows_gap(declared_s):
+            if declared_s is not None and self._measure_gap(declared_s) > MAX_JITTER_S:
                 held_frame, held_s = frame, declared_s
             else:
                 yield frame, self._advance_clock(frame, declared_s)
@@ -82,17 +83,17 @@ class FrameClock(StreamClock):
 
     def _correct_late_time(self, frame: Any, declared_s: float, next_frame: Any) -> float:
         """The timestamp of `frame` is wrong if that of `next_frame` lies in the gap before it."""
-        position, has_pts = self._position, next_frame.pts is not None
+        timeline, has_pts = self._timeline, next_frame.pts is not None
         timestamp = next_frame.pts if has_pts else next_frame.best_effort_timestamp
         if timestamp is None:
             return declared_s
         next_s: float = timestamp * self.tick_s + self._offset_s
-        earliest_s = position.start_s - position.offset_s - MAX_JITTER_S
+        earliest_s = timeline.start_s - timeline.offset_s - MAX_JITTER_S
         # Timestamps that are in decoding order step back by a frame, and FFmpeg replaces them.
         if not earliest_s <= next_s < declared_s - 1.5 * frame.duration * self.tick_s:
             return declared_s
         self._prefers_pts |= frame.pts == frame.best_effort_timestamp
-        return min(next_s, position.end_s - position.offset_s)
+        return min(next_s, timeline.end_s - timeline.offset_s)
 
     def _read_declared_time(self, frame: Any) -> float | None:
         timestamp, is_first = frame.best_effort_timestamp, not self._has_frame
@@ -105,6 +106,11 @@ class FrameClock(StreamClock):
         if timestamp is None or self._counts_samples:
             return None
         time_s: float = timestamp * self.tick_s
+        if self._is_mpeg_video and frame.pts is None and not is_first:
+            # FFmpeg's best effort is the DTS of a later packet, which may follow a restart.
+            gap_s = self._measure_gap(time_s + self._offset_s)
+            if gap_s < -frame.duration * self.tick_s / 2:
+                return None
         if is_first and frame.pts is None:
             # The frame has only a decoding timestamp, which is late by the decoder's delay.
             self._offset_s = self._estimate_start_s(time_s + self._offset_s) - time_s
@@ -117,23 +123,26 @@ class FrameClock(StreamClock):
         delay_s: float = self._source.stream.cctx.reorder_depth * self._frame_interval_s
         return decoding_time_s - delay_s if decoding_time_s - delay_s > MAX_JITTER_S else 0.0
 
-    def _follows_gap(self, declared_s: float) -> bool:
-        return declared_s + self._position.offset_s > self._expected_time_s + MAX_JITTER_S
+    def _measure_gap(self, declared_s: float) -> float:
+        return declared_s + self._timeline.offset_s - self._expected_time_s
 
     def _advance_clock(self, frame: Any, declared_s: float | None) -> float:
-        position, time_s = self._position, self._expected_time_s
+        timeline, time_s = self._timeline, self._expected_time_s
         duration_s = frame.duration * self.tick_s
         if frame.pts is None and frame.duration == 1:
             duration_s = max(duration_s, self._frame_interval_s)
         if declared_s is None:
-            position.advance_clock(time_s - position.offset_s, duration_s)
+            timeline.advance_clock(time_s - timeline.offset_s, duration_s)
         else:
-            if position.is_step_back(declared_s):
+            if self._is_mpeg_video and self._repeats_time(frame, declared_s, duration_s):
+                self._prefers_pts |= frame.key_frame and frame.pts == frame.best_effort_timestamp
+                self._step_back(declared_s)
+            elif timeline.is_step_back(declared_s):
                 if self._may_be_reordered(frame, declared_s, duration_s):
                     return self._time_s
                 self._step_back(declared_s)
-            position.advance_clock(declared_s, duration_s)
-            time_s = _round_time(declared_s + position.offset_s)
+            timeline.advance_clock(declared_s, duration_s)
+            time_s = _round_time(declared_s + timeline.offset_s)
         self._time_s = max(self._time_s, time_s)
         if self._counts_samples:
             self._expected_time_s += frame.samples / frame.sample_rate
@@ -141,19 +150,30 @@ class FrameClock(StreamClock):
             self._expected_time_s = _round_time(self._time_s + duration_s)
         return self._time_s
 
+    def _repeats_time(self, frame: Any, declared_s: float, duration_s: float) -> bool:
+        """Return whether `frame` has the exact time of the last frame, or of any if a keyframe.
+
+        The keyframe after a join has such a time, however short the recording before it was.
+        """
+        step_s = self._timeline.start_s - self._timeline.offset_s - declared_s
+        is_earlier = step_s > -self.tick_s / 2 and duration_s > 0
+        if is_earlier and frame.key_frame:
+            step_s = math.remainder(step_s, duration_s)
+        return is_earlier and abs(step_s) < 2 * self.tick_s
+
     def _may_be_reordered(self, frame: Any, declared_s: float, duration_s: float) -> bool:
         """A file that was remuxed from AVI has timestamps in decoding order, which step back."""
-        stream, position = self._source.stream, self._position
+        stream, timeline = self._source.stream, self._timeline
         if stream.type != "video" or not stream.cctx.reorder_depth or frame.pts is None:
             return False
-        step_s = position.start_s - position.offset_s - declared_s
+        step_s = timeline.start_s - timeline.offset_s - declared_s
         may_be_restart = frame.key_frame and frame.dts is not None
         return not may_be_restart and step_s <= MAX_REORDER_DEPTH * duration_s
 
     def _step_back(self, declared_s: float) -> None:
-        position = self._position
-        step_s = position.end_s - declared_s - position.offset_s
-        if position.cancel_gap(declared_s):
+        timeline = self._timeline
+        step_s = timeline.end_s - declared_s - timeline.offset_s
+        if timeline.cancel_gap(declared_s):
             if step_s <= MAX_REVERSIBLE_STEP_S:
                 return
             self._damage.report_damage(
@@ -161,7 +181,7 @@ class FrameClock(StreamClock):
             )
         elif step_s > MAX_REVERSIBLE_STEP_S:
             step_s = max(step_s, next(self._restart_steps, 0.0))
-        position.restart_clock(declared_s, position.offset_s + step_s)
+        timeline.restart_clock(declared_s, timeline.offset_s + step_s)
 
     @cached_property
     def _restart_steps(self) -> Iterator[float]:
@@ -183,6 +203,11 @@ def _find_start_s(source: OpenStream) -> float:
     if len(container.programs) > 1:
         starts_s = [float(s.start_time * s.time_base) for s in streams if s.start_time is not None]
         return min(starts_s, default=start_s)
+    if container.start_time is None and source.has_discontinuities:
+        # FFmpeg finds no start time if no packet has a DTS, as in MPEG-2 video of one frame.
+        with source.reopen_stream(source.stream.index) as copy:
+            packet = next(demux_stream(copy, on_error=lambda _: None), None)
+            return float((packet.pts or 0) * packet.time_base) if packet is not None else 0.0
     video = next((stream for stream in streams if stream.type == "video" and stream.cctx), None)
     if source.format_name == "asf" and start_s and video and video.cctx.reorder_depth:
         # FFmpeg's start time ignores a stream without presentation timestamps.

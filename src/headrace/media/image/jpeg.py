@@ -12,12 +12,15 @@ from numpy.typing import NDArray
 from PIL import JpegImagePlugin
 
 from headrace.errors import MediaError
+from headrace.media.rows import Size
 
 JPEG_SIGNATURE = b"\xff\xd8\xff"
 
 _START_MARKER, _END_MARKER = b"\xff\xd8", b"\xff\xd9"
 _SEGMENT_HEADER = re.compile(rb"\xff([\xc0-\xcf\xda-\xfe])(..)", re.DOTALL)
 _METADATA_TYPES = (*range(0xE0, 0xF0), 0xFE)
+# The JFIF header and comments.
+_PLAIN_METADATA_TYPES = (0xE0, 0xFE)
 _START_OF_SCAN = b"\xda"
 _SCAN_HEADER = re.compile(rb"\xff\xda\0.([\1-\4])", re.DOTALL)
 _RESTART_MARKER = re.compile(rb"\xff[\xd0-\xd7]")
@@ -38,6 +41,12 @@ _UNUSED_BYTES_WARNING = re.compile(r"(\d+) extraneous bytes before marker 0xd9")
 _OTHER_DATA_WARNING = re.compile(r"extraneous bytes before marker 0x(?!d[0-7abd]|c4)")
 
 
+class JpegHeader(NamedTuple):
+    size: Size
+    # As Pillow names it.
+    mode: str
+
+
 class JpegFile(NamedTuple):
     """The segments before the first scan, the rest of the file, and any Huffman frame type."""
 
@@ -56,22 +65,34 @@ class JpegFile(NamedTuple):
         header = self._replace(scans=self.scans[:256])
         return [segment for segment in self.metadata if _can_parse(header.open_file([segment]))]
 
-    def decode_intact_scans(self, image: Any, reduction: int) -> NDArray[np.uint8] | None:
-        """Return the pixels of `image`, or None unless libjpeg has no reason for any warning.
+    def read_plain_header(self) -> JpegHeader | None:
+        """Return the header of a gray or color file whose metadata cannot affect its pixels."""
+        if any(segment[1] not in _PLAIN_METADATA_TYPES for segment in self.metadata):
+            return None
+        try:
+            data = self._replace(scans=self.scans[:256]).join_segments([])
+            height, width, color_space, _ = simplejpeg.decode_jpeg_header(data, strict=True)
+        except (ValueError, KeyError):  # It has no name for some kinds of subsampling.
+            return None
+        mode = {"Gray": "L", "YCbCr": "RGB"}.get(color_space)
+        return JpegHeader((height, width), mode) if mode else None
+
+    def decode_intact_scans(self, header: JpegHeader, reduction: int) -> NDArray[np.uint8] | None:
+        """Return the pixels, or None unless libjpeg has no reason for any warning.
 
         It makes the check of `verify_scans` in the same pass, which then would find nothing.
 
         Args:
             reduction: Divide the width and the height by 1, 2, 4 or 8 in the DCT domain.
         """
-        is_plain = self.frame_type in (*_SEQUENTIAL_TYPES, _PROGRESSIVE) and image.mode != "CMYK"
+        is_plain = self.frame_type in (*_SEQUENTIAL_TYPES, _PROGRESSIVE) and header.mode != "CMYK"
         if not is_plain or self.scans.rfind(_END_MARKER) < 0:
             return None
-        height, width = (-(-length // reduction) for length in image.size[::-1])
+        height, width = (-(-length // reduction) for length in header.size)
         limits = {"min_height": height, "min_width": width} if reduction > 1 else {}
         data, color_space = (
             self.join_segments(self.metadata),
-            "GRAY" if image.mode == "L" else "RGB",
+            "GRAY" if header.mode == "L" else "RGB",
         )
         try:
             pixels: NDArray[np.uint8] = simplejpeg.decode_jpeg(

@@ -2,6 +2,7 @@
 
 import io
 import itertools
+import math
 import struct
 import warnings
 import zlib
@@ -17,7 +18,7 @@ from PIL import ExifTags, Image, ImageFile, PngImagePlugin, UnidentifiedImageErr
 from headrace.errors import MediaError
 from headrace.media.image import png
 from headrace.media.image.colors import convert_to_srgb, flatten_image, needs_conversion
-from headrace.media.image.jpeg import JPEG_SIGNATURE, split_jpeg
+from headrace.media.image.jpeg import JPEG_SIGNATURE, JpegFile, JpegHeader, split_jpeg
 from headrace.media.image.resize import can_resize, resize_pixels
 from headrace.media.image.tiff import TIFF_SIGNATURES, read_float_tiff
 from headrace.media.rows import Crop, Quality, Size, compute_center_margins
@@ -64,12 +65,13 @@ _TRANSPOSITIONS = {
 
 
 class _LoadedImage(NamedTuple):
-    """If there are `pixels`, they are those of `image`, which has only its metadata loaded."""
+    """`content` is an array for a gray or color JPEG file, whose last axis has the channels."""
 
-    image: Image.Image
-    orientation: Any
-    pixels: NDArray[np.uint8] | None = None
-    # Each of `pixels` stands for a square with this side.
+    content: Image.Image | NDArray[np.uint8]
+    size: Size
+    orientation: Any = None
+    icc_profile: bytes | None = None
+    # Each pixel of `content` stands for a square with this side.
     reduction: int = 1
 
 
@@ -82,8 +84,7 @@ def read_image(
             if read_at(file, 0, len(JPEG_SIGNATURE)) == JPEG_SIGNATURE:
                 loaded = _load_jpeg(read_at(file, 0, -1), size if quality == "fast" else None)
             else:
-                image = _load_image(file)
-                loaded = _LoadedImage(image, _read_orientation(image))
+                loaded = _read_metadata(_load_image(file))
     except UnidentifiedImageError as error:
         raise MediaError(
             f"the file is corrupt or not in a supported image format ({', '.join(FORMATS)})"
@@ -93,9 +94,9 @@ def read_image(
     except _PILLOW_ERRORS as error:
         raise MediaError(f"the image is truncated or corrupt: {error}") from error
 
-    icc_profile, pixels = loaded.image.info.get("icc_profile"), loaded.pixels
+    icc_profile, content = loaded.icc_profile, loaded.content
     if size is None:
-        result = flatten_image(loaded.image) if pixels is None else pixels
+        result = content if isinstance(content, np.ndarray) else flatten_image(content)
     else:
         result = _resize_image(loaded, _orient_size(size, loaded.orientation), crop)
     is_upright = loaded.orientation not in _TRANSPOSITIONS
@@ -108,11 +109,27 @@ def read_image(
     return np.array(convert_to_srgb(result, icc_profile))
 
 
+def read_image_header(file: BinaryIO) -> tuple[str, Size] | None:
+    """Return Pillow's name of the format and the upright size, or None if `file` is no image."""
+    try:
+        with _override_pillow_settings():
+            image = _open_image(file, file.seek(0, io.SEEK_END))
+            if image.format == "TIFF":
+                _skip_thumbnails(image, is_canon_raw=read_at(file, 8, 3) == b"CR\2")
+    except UnidentifiedImageError:
+        return None
+    except (*_PILLOW_ERRORS, Image.DecompressionBombError) as error:
+        raise MediaError(f"the image is truncated, corrupt or too large: {error}") from error
+    # Pillow has applied the orientation of a TIFF file, and would decode a PNG file to find one.
+    is_upright = image.format == "TIFF" or (image.format == "PNG" and "exif" not in image.info)
+    orientation = None if is_upright else _read_orientation(image)
+    return str(image.format), _orient_size((image.height, image.width), orientation)
+
+
 def _resize_image(
     loaded: _LoadedImage, size: Size, crop: Crop | None
 ) -> Image.Image | NDArray[np.uint8]:
-    image, _, pixels, reduction = loaded
-    width, height = image.size
+    content, (height, width), _, icc_profile, reduction = loaded
     top, left = compute_center_margins((height, width), size) if crop else (0, 0)
     box = (
         left / reduction,
@@ -120,13 +137,14 @@ def _resize_image(
         (width - left) / reduction,
         (height - top) / reduction,
     )
-    # A conversion of the colors could multiply a difference of one level from Pillow's filter.
-    is_converted = pixels is not None and needs_conversion(
-        image.info.get("icc_profile"), image.mode
-    )
-    if pixels is not None and can_resize(size, box) and (reduction > 1 or not is_converted):
-        return resize_pixels(pixels, size, box)
-    image = flatten_image(image) if pixels is None else _convert_pixels(pixels)
+    if isinstance(content, np.ndarray):
+        # A conversion of the colors could multiply a difference of one level from Pillow's filter.
+        is_converted = needs_conversion(icc_profile, "RGB" if content.shape[2] == 3 else "L")
+        if can_resize(size, box) and (reduction > 1 or not is_converted):
+            return resize_pixels(content, size, box)
+        image = _convert_pixels(content)
+    else:
+        image = flatten_image(content)
     return image.resize(size[::-1], Image.Resampling.BILINEAR, box)
 
 
@@ -154,24 +172,49 @@ def _override_pillow_settings() -> Iterator[None]:
 def _load_jpeg(data: bytes, min_size: Size | None) -> _LoadedImage:
     """With `min_size`, which is upright, the pixels may be reduced to a multiple of that."""
     jpeg = split_jpeg(data)
+    # Pillow takes a fifth as long to parse the header of a small file as libjpeg to decode it.
+    header = jpeg.read_plain_header()
+    max_pixel_count = min(len(data) * _MAX_PIXELS_PER_BYTE, Image.MAX_IMAGE_PIXELS or math.inf)
+    if header and math.prod(header.size) <= max_pixel_count:
+        reduction = _select_reduction(header.size, min_size)
+        if (pixels := jpeg.decode_intact_scans(header, reduction)) is not None:
+            return _LoadedImage(pixels, header.size, reduction=reduction)
+    return _load_jpeg_with_metadata(jpeg, len(data), min_size)
+
+
+def _load_jpeg_with_metadata(
+    jpeg: JpegFile, file_bytes: int, min_size: Size | None
+) -> _LoadedImage:
     try:
-        image = _open_image(jpeg.open_file(jpeg.metadata), len(data))
+        image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
     except _PILLOW_ERRORS:
         jpeg = jpeg._replace(metadata=jpeg.list_valid_metadata())
-        image = _open_image(jpeg.open_file(jpeg.metadata), len(data))
-    orientation, reduction = _read_orientation(image), 1
-    if min_size:
-        height, width = _orient_size(min_size, orientation)
-        max_reduction = min(image.height / height, image.width / width) / _MIN_OVERSAMPLING
-        reduction = next((factor for factor in (8, 4, 2) if factor <= max_reduction), 1)
-    if (pixels := jpeg.decode_intact_scans(image, reduction)) is not None:
-        return _LoadedImage(image, orientation, pixels, reduction)
+        image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
+    loaded = _read_metadata(image)
+    min_size = min_size and _orient_size(min_size, loaded.orientation)
+    reduction = _select_reduction(loaded.size, min_size)
+    pixels = jpeg.decode_intact_scans(JpegHeader(loaded.size, image.mode), reduction)
+    if pixels is not None:
+        return loaded._replace(content=pixels, reduction=reduction)
     if (verified := jpeg.verify_scans(image)) is not jpeg:
-        image = _open_image(verified.open_file(jpeg.metadata), len(data))
+        image = _open_image(verified.open_file(jpeg.metadata), file_bytes)
     image.load()
-    if image.mode != "CMYK":  # It is scaled like a file without the cause of the warning.
-        pixels = np.array(image).reshape(image.height, image.width, -1)
-    return _LoadedImage(image, orientation, pixels)
+    if image.mode == "CMYK":
+        return loaded._replace(content=image)
+    # It is scaled like a file without the cause of the warning.
+    return loaded._replace(content=np.array(image).reshape(*loaded.size, -1))
+
+
+def _select_reduction(size: Size, min_size: Size | None) -> int:
+    if min_size is None:
+        return 1
+    max_reduction = min(size[0] / min_size[0], size[1] / min_size[1]) / _MIN_OVERSAMPLING
+    return next((factor for factor in (8, 4, 2) if factor <= max_reduction), 1)
+
+
+def _read_metadata(image: Image.Image) -> _LoadedImage:
+    orientation = _read_orientation(image)
+    return _LoadedImage(image, image.size[::-1], orientation, image.info.get("icc_profile"))
 
 
 def _load_image(file: BinaryIO) -> Image.Image:

@@ -5,7 +5,7 @@ implicitly, and the result depends on neither the BLAS library nor the CPU.
 """
 
 import functools
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +24,8 @@ _VERTICAL_WEIGHT_BITS, _HORIZONTAL_WEIGHT_BITS = 16, 15
 _TILE_ROW_COUNT = 8
 # The size of the float32 rows between the passes.
 _STRIP_BYTES = 2 * MIB
+# The weights of a side up to this length take under 28 KiB.
+_MAX_SMALL_LENGTH = 640
 
 
 class _Tiles(NamedTuple):
@@ -41,8 +43,8 @@ def can_resize(size: Size, box: Box) -> bool:
 def resize_pixels(pixels: NDArray[np.uint8], size: Size, box: Box) -> NDArray[np.uint8]:
     """Return the region `box` of `pixels`, whose last axis has the channels, at `size`."""
     (height, width, channel_count), (left, top, right, bottom) = pixels.shape, box
-    vertical = _build_tiles(height, size[0], top, bottom, _VERTICAL_WEIGHT_BITS, 2.0)
-    horizontal = _build_tiles(width, size[1], left, right, _HORIZONTAL_WEIGHT_BITS, 0.5)
+    vertical = _get_tiles(height, size[0], top, bottom, _VERTICAL_WEIGHT_BITS, 2.0)
+    horizontal = _get_tiles(width, size[1], left, right, _HORIZONTAL_WEIGHT_BITS, 0.5)
     source_rows = pixels.reshape(height, -1)
     output = np.empty((size[0], size[1] * channel_count), np.uint8)
     tile_count = max(1, _STRIP_BYTES // (4 * _TILE_ROW_COUNT * max(width, size[1]) * channel_count))
@@ -61,9 +63,10 @@ def _scale_and_transpose(rows: NDArray[np.uint8], tiles: _Tiles) -> NDArray[np.f
     source_count = tiles.weights.shape[2]
     window = np.empty((source_count, rows.shape[1]), np.float32)
     result = np.empty((rows.shape[1], len(tiles.starts), _TILE_ROW_COUNT), np.float32)
-    for index, start in enumerate(tiles.starts):
+    columns, all_weights = window.T, tiles.weights.transpose(0, 2, 1)
+    for start, weights, tile in zip(tiles.starts, all_weights, result.swapaxes(0, 1), strict=True):
         window[:] = rows[start : start + source_count]
-        np.matmul(window.T, tiles.weights[index].T, out=result[:, index])
+        np.matmul(columns, weights, out=tile)
     return np.rint(result, out=result)
 
 
@@ -71,11 +74,16 @@ def _scale_rows(rows: NDArray[np.float32], tiles: _Tiles) -> NDArray[np.float32]
     source_count = tiles.weights.shape[2]
     result = np.empty((len(tiles.starts), _TILE_ROW_COUNT, rows.shape[1]), np.float32)
     for start, weights, tile in zip(tiles.starts, tiles.weights, result, strict=True):
-        np.matmul(weights, rows[start : start + source_count], out=tile)
+        np.dot(weights, rows[start : start + source_count], out=tile)
     return result.reshape(-1, rows.shape[1])
 
 
-@functools.lru_cache(maxsize=128)
+def _get_tiles(source_count: int, output_count: int, *arguments: Any) -> _Tiles:
+    is_small = max(source_count, output_count) <= _MAX_SMALL_LENGTH
+    build_tiles = _build_small_tiles if is_small else _build_large_tiles
+    return build_tiles(source_count, output_count, *arguments)
+
+
 def _build_tiles(
     source_count: int, output_count: int, start: float, stop: float, bit_count: int, total: float
 ) -> _Tiles:
@@ -97,3 +105,8 @@ def _build_tiles(
     weights[:, :, 1:] -= sums[:, :, :-1]
     weights *= total / 2**bit_count
     return _Tiles(starts.tolist(), weights)
+
+
+# Small images come in hundreds of sizes, and their weights cost a quarter of their scaling.
+_build_small_tiles = functools.lru_cache(maxsize=1024)(_build_tiles)
+_build_large_tiles = functools.lru_cache(maxsize=32)(_build_tiles)

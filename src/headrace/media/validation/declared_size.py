@@ -24,6 +24,7 @@ _MXF_KEY_PREFIX = b"\x06\x0e\x2b\x34"
 _ID3_HEADER = re.compile(rb"ID3[^\xff]{2}.[\0-\x7f]{4}", re.DOTALL)
 _ID3_HAS_FOOTER = 0x10
 _AVI_HAS_INDEX = 0x10
+ASF_SIGNATURE = b"\x30\x26\xb2\x75"
 _ASF_DATA_HEADER_BYTES = 50
 _FLV_SIZE_PROPERTY = re.compile(rb"\0\x08filesize\0(.{8})", re.DOTALL)
 _LATER_FLAC_FRAME = re.compile(rb"\xff[\xf8\xf9]..[^\0]", re.DOTALL)
@@ -46,6 +47,8 @@ def read_declared_size(file: BinaryIO, file_bytes: int) -> int | None:
         return _parse_matroska_size(head)
     if head.startswith(_MXF_KEY_PREFIX):
         return _read_mxf_size(file, head)
+    if head.startswith(ASF_SIGNATURE):
+        return _read_asf_size(file, file_bytes)
     match head[:4]:
         case b"RIFF" | b"RIFX" | b"FORM":
             return _read_riff_size(file, head, file_bytes)
@@ -54,8 +57,6 @@ def read_declared_size(file: BinaryIO, file_bytes: int) -> int | None:
         case b"riff":  # Wave64 has -1 if it was written to a pipe.
             size_bytes = int.from_bytes(head[16:24], "little", signed=True)
             return size_bytes if size_bytes > 0 else None
-        case b"\x30\x26\xb2\x75":
-            return _read_asf_size(file, file_bytes)
         case b"FLV\1" if found := _FLV_SIZE_PROPERTY.search(head):
             (size,) = struct.unpack(">d", found[1])
             return int(size) if 0 < size < 2**63 else None

@@ -10,13 +10,13 @@ from headrace.media.validation.bitstream import H264_IDR_SLICE, BitReader, Packe
 ORDER_COUNT_CODECS = ("h264", "hevc")
 
 _H264_HIGH_PROFILES = (44, 83, 86, 100, 110, 118, 122, 128, 134, 135, 138, 139, 244)
-_HEVC_IDR_SLICES, _HEVC_CRA_SLICE = (19, 20), 21
+_HEVC_NON_KEY_SLICES, _HEVC_IDR_SLICES, _HEVC_CRA_SLICE = range(10), (19, 20), 21
 _HEVC_PROFILE_BITS, _HEVC_LEVEL_BITS = 88, 8
 _CHROMA_444 = 3
 
 
 class OrderCount(NamedTuple):
-    """The counter in the slice header of a keyframe.
+    """The counter in the slice header of a keyframe, or of any HEVC picture.
 
     Attributes:
         is_open: It is no IDR picture, so the counter continues from the previous keyframe.
@@ -36,16 +36,23 @@ class OrderCount(NamedTuple):
         error = self.value - previous.value - self.step * frame_count
         return not self.is_open or error % (1 << self.bit_count) == 0
 
+    def is_before(self, other: "OrderCount") -> bool:
+        """Return whether the picture is known to be shown before `other`, of the same GOP."""
+        if self.value is None or other.value is None:
+            return False
+        modulus = 1 << max(self.bit_count, other.bit_count)
+        return 0 < (other.value - self.value) % modulus < modulus // 2
+
 
 def parse_order_count(codec_name: str, headers: PacketHeaders, sets: PacketHeaders) -> OrderCount:
-    """Return the counter of the keyframe with `headers`, to which the parameter `sets` apply."""
+    """Return the counter of the picture with `headers`, to which the parameter `sets` apply."""
     is_h264 = codec_name == "h264"
     is_open = headers.slice_type not in ((H264_IDR_SLICE,) if is_h264 else _HEVC_IDR_SLICES)
     try:
         if is_h264:
             return _parse_h264_count(headers.slice_head, sets.sequence_parameters[-1], is_open)
-        if headers.slice_type == _HEVC_CRA_SLICE:
-            return _parse_hevc_count(headers.slice_head, sets)
+        if headers.slice_type in (*_HEVC_NON_KEY_SLICES, _HEVC_CRA_SLICE):
+            return _parse_hevc_count(headers, sets)
     except LookupError:
         return OrderCount(is_open)
     return OrderCount(is_open, None if is_open else 0)
@@ -88,7 +95,7 @@ def _skip_scaling_list(bits: BitReader, entry_count: int) -> None:
             return
 
 
-def _parse_hevc_count(slice_head: bytes, sets: PacketHeaders) -> OrderCount:
+def _parse_hevc_count(headers: PacketHeaders, sets: PacketHeaders) -> OrderCount:
     bits = BitReader(sets.sequence_parameters[-1][2:])
     layer_count = bits.read_bits(8) >> 1 & 7
     bits.read_bits(_HEVC_PROFILE_BITS + _HEVC_LEVEL_BITS)
@@ -100,8 +107,8 @@ def _parse_hevc_count(slice_head: bytes, sets: PacketHeaders) -> OrderCount:
     bits.skip_numbers(2)
     bits.skip_numbers(4 * bits.read_bits(1) + 2)
     order_bits = bits.read_number() + 4
-    header = BitReader(slice_head[2:])
-    header.read_bits(2)
+    header = BitReader(headers.slice_head[2:])
+    header.read_bits(2 if headers.slice_type == _HEVC_CRA_SLICE else 1)
     picture_set = BitReader(sets.picture_parameters[header.read_number()][2:])
     picture_set.skip_numbers(2)
     has_output_flag = picture_set.read_bits(2) & 1

@@ -55,7 +55,7 @@ class ParameterTracker:
         return headers
 
     def parse_order_count(self, headers: PacketHeaders) -> OrderCount | None:
-        """Return the counter of the last inspected keyframe, if the codec has one."""
+        """Return the counter of an inspected packet with `headers`, if the codec has one."""
         if self._codec_name not in ORDER_COUNT_CODECS:
             return None
         all_sets = [self._record_headers, self._first_headers or headers, headers]

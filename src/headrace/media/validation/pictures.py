@@ -61,7 +61,7 @@ class PictureTracker:
         if packet.is_discard or packet.is_corrupt or packet.size <= self._max_marker_bytes:
             return
         # A leading picture loses its references at a cut. After a join, only MPEG-1 and MPEG-2
-        # decode it with the pictures of the previous part.
+        # decode it with the pictures of the previous recording.
         has_references = self._decodes_leading_pictures and self._keyframe_count > 1
         if keyframe_pts is not None and (packet.pts >= keyframe_pts or has_references):
             self._pending_pts.add(packet.pts)

@@ -1,4 +1,4 @@
-"""Changes of the sequence parameters in a full decode, as between the parts of a joined video."""
+"""Changes of the sequence parameters in a full decode, as between joined recordings."""
 
 from typing import Any
 
@@ -39,7 +39,7 @@ class SequenceTracker:
             self._start_pts, self._previous_tags = packet.pts, self._get_color_tags()
             # The HEVC decoder resets the tags itself, and sets them only once per sequence.
             if self._decoder.name != "hevc":
-                _set_color_tags(self._decoder, self._stream_tags)
+                set_color_tags(self._decoder, self._stream_tags)
         self._has_keyframe, self._parameters = True, parameters or self._parameters
 
     def correct_frame(self, frame: Any) -> None:
@@ -49,12 +49,12 @@ class SequenceTracker:
         has_timestamps = frame.pts is not None and self._start_pts is not None
         if frame.pts >= self._start_pts if has_timestamps else frame.key_frame:
             self._previous_tags = {}
-        _set_color_tags(frame, self._previous_tags)
+        set_color_tags(frame, self._previous_tags)
 
     def _get_color_tags(self) -> dict[str, int]:
         return {name: getattr(self._decoder, name) for name in COLOR_TAGS}
 
 
-def _set_color_tags(target: Any, tags: dict[str, int]) -> None:
+def set_color_tags(target: Any, tags: dict[str, int]) -> None:
     for name, value in tags.items():
         setattr(target, name, value)

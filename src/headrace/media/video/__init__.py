@@ -7,7 +7,7 @@ from numbers import Integral, Real
 from typing import TYPE_CHECKING, BinaryIO
 
 from headrace.batch.splits import RowSplit
-from headrace.errors import ConfigurationError, MediaError
+from headrace.errors import ConfigurationError
 from headrace.media.rows import (
     Crop,
     Decoder,
@@ -15,7 +15,9 @@ from headrace.media.rows import (
     Row,
     Size,
     extract_file,
+    read_segment,
     require_library,
+    validate_column_name,
     validate_geometry,
     validate_quality,
 )
@@ -96,9 +98,8 @@ class VideoDecoder(Decoder):
                 "prefer_keyframes=True needs the intervals of fps or frame_count"
             )
         validate_quality(self.quality)
-        for name, column in (("start_column", self.start_column), ("end_column", self.end_column)):
-            if not isinstance(column, str | None):
-                raise ConfigurationError(f"{name} must be the name of a column, not {column!r}")
+        validate_column_name("start_column", self.start_column)
+        validate_column_name("end_column", self.end_column)
         self.size = validate_geometry(self.size, self.crop)
 
     def __call__(self, row: Row) -> Iterator[Row]:
@@ -125,6 +126,7 @@ class VideoDecoder(Decoder):
             [part.plan.estimate_cost(unit) for unit in units],
             [len(unit.list_selected_frames()) for unit in units],
             lambda start, stop: {**row, "data": part.slice_units(start, stop)},
+            can_stop_early=True,
         )
 
     def _build_sampler(self, row: Row) -> tuple["VideoSampler", Row]:
@@ -138,29 +140,7 @@ class VideoDecoder(Decoder):
         return sampler, columns
 
     def _build_selection(self, row: Row) -> FrameSelection:
-        start_s = _get_bound(row, self.start_column, default_s=-math.inf)
-        end_s = _get_bound(row, self.end_column, default_s=math.inf)
-        if end_s < start_s:
-            raise MediaError(
-                f"the segment ends before it starts: {self.start_column}={start_s}, "
-                f"{self.end_column}={end_s}"
-            )
+        start_s, end_s = read_segment(row, self.start_column, self.end_column)
         return FrameSelection(
             self.fps, self.frame_count, self.keyframes_only, start_s, end_s, self.prefer_keyframes
         )
-
-
-def _get_bound(row: Row, column: str | None, default_s: float) -> float:
-    if column is None:
-        return default_s
-    if column not in row:
-        raise ConfigurationError(
-            f"decode_video reads a segment bound from the column {column!r}, but the row has "
-            f"only {list(row)}"
-        )
-    value = row[column]
-    try:
-        bound_s = math.nan if value is None or value == "" else float(value)
-    except (TypeError, ValueError):
-        raise MediaError(f"{column} must be a number of seconds or null, not {value!r}") from None
-    return default_s if math.isnan(bound_s) else bound_s

@@ -8,12 +8,13 @@ from typing import Any
 
 import av
 import numpy as np
-from av.video.reformatter import ColorRange, VideoReformatter
+from av.video.reformatter import ColorRange
 from numpy.typing import NDArray
 
 from headrace.errors import MediaError
 from headrace.media.rows import Crop, Quality, Size, compute_center_margins
 from headrace.media.validation.sequences import COLOR_TAGS
+from headrace.media.video.scaling import FrameScaler
 from headrace.media.video.tone_mapping import HDR_TRANSFERS, map_to_srgb
 
 MAX_SAMPLE_ASPECT_RATIO = 8
@@ -36,7 +37,7 @@ class FrameConverter:
         # HEVC keeps its filters, because its checksums cover their output.
         if self._is_fast and self._is_h264:
             self._decoder.options = {**self._decoder.options, "skip_loop_filter": "nokey"}
-        self._reformatter = VideoReformatter()
+        self._scaler = FrameScaler()
         self._is_intra_only = stream.cctx.codec.intra_only
         self._stored_size: Size | None = None
         self._size = size
@@ -73,14 +74,9 @@ class FrameConverter:
         is_hdr = picture.color_trc in HDR_TRANSFERS
         if self._is_fast and picture.height >= _FAST_LINE_STEP * height:
             picture = _skip_lines(picture)
-        pixels: NDArray[Any] = self._reformatter.reformat(
-            picture,
-            format="rgb48le" if is_hdr else "rgb24",
-            height=height,
-            width=width,
-            src_color_range=picture.color_range,
-            threads=1,
-        ).to_ndarray()
+        format_name = "rgb48le" if is_hdr else "rgb24"
+        scaled = self._scaler.scale_picture(picture, (height, width), format_name)
+        pixels: NDArray[Any] = scaled.to_ndarray()
         if is_hdr:
             pixels = map_to_srgb(pixels, picture.color_trc, picture.color_primaries)
         if self._is_transposed:
@@ -89,6 +85,8 @@ class FrameConverter:
         # A frame that needed no conversion may be the decoder's reference for the next frame.
         if pixels.flags.c_contiguous and picture.format.name != "rgb24":
             return pixels
+        if pixels[0].flags.c_contiguous:
+            return pixels.copy()
         # Copying 3-byte elements transposes twice as fast as copying bytes.
         return pixels.view("V3").copy().view(np.uint8)
 
@@ -129,7 +127,8 @@ class FrameConverter:
 def _remove_implied_range(picture: av.VideoFrame) -> av.VideoFrame:
     """Return `picture` in a pixel format that does not imply the full color range.
 
-    The H.264 decoder keeps such a format after the full-range part of a joined video has ended.
+    The H.264 decoder keeps such a format after the full-range recording of a joined video has
+    ended.
     """
     if not (format_name := picture.format.name).startswith("yuvj"):
         return picture

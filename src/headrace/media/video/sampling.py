@@ -13,13 +13,19 @@ from typing import BinaryIO, NamedTuple
 import av
 
 from headrace.batch.splits import SplitMismatchError
-from headrace.media.container.mp4_header import TrackHeader, build_track_header, pin_header
+from headrace.media.container.mp4_header import (
+    TrackHeader,
+    build_track_header,
+    is_fragmented,
+    pin_header,
+)
 from headrace.media.container.packet_table import matches_first_packet, read_mp4_table, scan_packets
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream, open_stream
 from headrace.media.container.timestamps import MAX_REORDER_DEPTH, StreamClock
 from headrace.media.rows import Crop, Quality, Size
 from headrace.media.validation.damage import DamageLog
+from headrace.media.validation.declared_size import EBML_ID, read_at
 from headrace.media.validation.order_counts import ORDER_COUNT_CODECS
 from headrace.media.video.frame_index import FrameIndex
 from headrace.media.video.frames import FrameConverter
@@ -34,6 +40,8 @@ from headrace.media.video.packet_readers import (
 from headrace.media.video.plan import DecodingPlan, PacketRun, PlanMismatchError
 from headrace.media.video.selection import Frame, FrameSelection
 from headrace.media.video.skipping import PlanDecoder, can_skip_packets
+from headrace.storage.object_copies import use_copy
+from headrace.storage.reader import is_remote_file
 
 # A full decode outputs a frame after its B-frames and the reorder delay. A join of open GOPs
 # before that point can drop the frame.
@@ -70,7 +78,7 @@ class VideoSampler:
 
     def decode_frames(self) -> Iterator[Frame]:
         """Yield all selected frames."""
-        pin_header(self.file)
+        self._prepare_file(is_planned=self.selection != FrameSelection())
         plan, next_index = None, 0
         if self.selection != FrameSelection():
             with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
@@ -91,37 +99,48 @@ class VideoSampler:
 
     def plan_recording(self) -> PartPlan | None:
         """Return a plan that can be sliced, if any. Of an MP4 file, only the header is read."""
-        pin_header(self.file)
+        self._prepare_file(is_planned=True)
         with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
             if can_seek(source := self._open_stream(stack)):
                 source, plan = self._build_plan(source, stack)
-                header = None if plan.table.is_scanned else build_track_header(source)
+                header = build_track_header(source) if plan.table.has_exact_ranges else None
                 return PartPlan(plan, header, source.stream.cctx.width * source.stream.cctx.height)
         return None
 
     def decode_part(self, part: PartPlan) -> Iterator[Frame]:
         """Yield the frames of `part`, which are right unless some part raises an exception."""
+        if is_scanned := part.decoding.table.is_scanned:
+            use_copy(self.file, may_create=False)
         with contextlib.ExitStack() as stack:
             if part.header:
                 source = stack.enter_context(part.header.open_stream())
             else:
-                pin_header(self.file)
+                self._prepare_file(is_planned=False)
                 source = self._open_stream(stack)
-            if part.decoding.table.is_scanned:
+            if is_scanned and not part.header:
                 packets = demux_packets(source, part.decoding)
             else:
-                packets = read_packets(
-                    self.file, source.stream.cctx, part.decoding, self.trust_index
-                )
+                is_trusted = self.trust_index or is_scanned
+                packets = read_packets(self.file, source.stream.cctx, part.decoding, is_trusted)
             decoder = PlanDecoder(source, part.decoding, packets)
             try:
                 yield from self._convert_pictures(source, decoder)
                 return
             except PlanMismatchError as error:
                 cause = str(error)
-        if not part.decoding.table.is_scanned:
+        if not is_scanned:
             self._check_damage(decoder.last_pts)
         raise SplitMismatchError(cause)
+
+    def _prepare_file(self, *, is_planned: bool) -> None:
+        """Load the header of a remote file, or copy it if all of it would be read twice."""
+        if not is_remote_file(self.file):
+            return
+        pin_header(self.file)
+        # Opening a fragmented file reads every fragment, and a plan scans a Matroska file.
+        is_scanned_fully = is_planned and self.selection.end_s == math.inf
+        if is_fragmented(self.file) or (is_scanned_fully and read_at(self.file, 0, 4) == EBML_ID):
+            use_copy(self.file, may_create=True)
 
     def _check_damage(self, last_pts: int) -> None:
         """Raise `MediaError` if that spares the file an unsplit decode that would end with one."""

@@ -16,23 +16,26 @@ _SORT_KEY_OBJECTS = 100
 
 
 class GraphHasher(ABC):
-    """Adds values to named parts, each of which has a digest."""
+    """Adds values to named components, each of which has a digest."""
 
     def __init__(self) -> None:
         self._hashes: dict[str, Any] = {}
-        # The index of each object in a part. Holding the object keeps its id from being reused.
+        # The index of each object in a component. Holding the object keeps its id from being
+        # reused.
         self._visited: dict[str, dict[int, tuple[int, object]]] = {}
 
     def get_digests(self) -> dict[str, str]:
-        return {part: h.hexdigest()[:DIGEST_CHARACTERS] for part, h in self._hashes.items()}
+        return {
+            component: h.hexdigest()[:DIGEST_CHARACTERS] for component, h in self._hashes.items()
+        }
 
     def compute_digest(self, value: object, max_objects: float = math.inf) -> str:
         self.hash_value("", value, max_objects)
         return self.get_digests()[""]
 
-    def hash_value(self, part: str, root: object, max_objects: float = math.inf) -> None:
-        digest = self._hashes.setdefault(part, hashlib.sha256())
-        visited = self._visited.setdefault(part, {})
+    def hash_value(self, component: str, root: object, max_objects: float = math.inf) -> None:
+        digest = self._hashes.setdefault(component, hashlib.sha256())
+        visited = self._visited.setdefault(component, {})
         queue = deque([root])
         while queue and (max_objects := max_objects - 1) >= 0:
             value = queue.popleft()

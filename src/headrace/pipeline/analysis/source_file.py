@@ -178,5 +178,5 @@ def _has_effect(node: object) -> bool:
     return not (isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant))
 
 
-def _contains(node: Function | ast.expr, position: tuple[Any, Any]) -> bool:
-    return (node.lineno, node.col_offset) <= position < (node.end_lineno, node.end_col_offset)
+def _contains(node: Function | ast.expr, location: tuple[Any, Any]) -> bool:
+    return (node.lineno, node.col_offset) <= location < (node.end_lineno, node.end_col_offset)

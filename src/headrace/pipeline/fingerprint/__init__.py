@@ -12,38 +12,53 @@ from headrace.pipeline.analysis.hashing import DIGEST_CHARACTERS
 from headrace.pipeline.analysis.stage_effects import StageEffects
 from headrace.pipeline.fingerprint.base_walker import BaseWalker
 from headrace.pipeline.fingerprint.legacy_walker import LegacyWalker
-from headrace.pipeline.fingerprint.state_walker import PartKey, compute_state
+from headrace.pipeline.fingerprint.state_walker import ComponentKey, compute_state
+from headrace.pipeline.library_settings import read_row_settings
 from headrace.pipeline.stage import Stage
-from headrace.protocol.fingerprint_parts import STATE_PREFIX, VOLATILE_PREFIX, hide_keys
+from headrace.protocol.fingerprint_components import (
+    STATE_PREFIX,
+    VOLATILE_PREFIX,
+    hide_keys,
+    is_volatile,
+)
 from headrace.protocol.messages.job import StageSpec
 
 # A stage with more paths holds a table of them, and the shortest are its directories.
 _MAX_PATH_COUNT = 1000
-_stage_effects = StageEffects[PartKey, str](str)
+_stage_effects = StageEffects[ComponentKey, str](str)
 
 
 def add_fingerprint(spec: StageSpec, stage: Stage, volatile_names: Collection[str]) -> StageSpec:
     """Return `spec` with the `fingerprint` and the `named_paths` of `stage`."""
     walker = BaseWalker(stage.root_directories)
     walker.add_stage(stage.method_name, stage.factory)
-    parts, state = walker.compute_digests(), compute_state(stage, volatile_names)
-    legacy_digests = _compute_legacy_digests(stage, parts) if state.digests else {}
+    components, state = walker.compute_digests(), compute_state(stage, volatile_names)
+    legacy_digests = _compute_legacy_digests(stage, components) if state.digests else {}
     if digests := _stage_effects.restore_originals(state.digests):
-        parts |= {f"{STATE_PREFIX}{key.part}": digest for key, digest in digests.items()}
-        parts |= {f"{VOLATILE_PREFIX}{hide_keys(name, ())}": "" for name in volatile_names}
+        components |= {f"{STATE_PREFIX}{key.component}": digest for key, digest in digests.items()}
+        for name, value in read_row_settings().items():
+            if not is_volatile(f"value {name}", volatile_names):
+                components[f"{STATE_PREFIX}value {name}"] = compute_digest(value)
+        components |= {f"{VOLATILE_PREFIX}{hide_keys(name, ())}": "" for name in volatile_names}
     paths = sorted(walker.paths.union(filter(os.path.isabs, state.texts)))
     named_paths = tuple(heapq.nsmallest(_MAX_PATH_COUNT, paths, key=len))
-    return replace(spec, fingerprint=parts, legacy_digests=legacy_digests, named_paths=named_paths)
+    return replace(
+        spec, fingerprint=components, legacy_digests=legacy_digests, named_paths=named_paths
+    )
 
 
-def _compute_legacy_digests(stage: Stage, parts: dict[str, str]) -> dict[str, str]:
+def _compute_legacy_digests(stage: Stage, components: dict[str, str]) -> dict[str, str]:
     walker = LegacyWalker(stage.root_directories)
     try:
         walker.add_stage(stage.method_name, stage.factory)
         digests = walker.compute_digests()
     except Exception:  # Release 52cf5c4 could not submit such a stage, so it has no table.
         return {}
-    return {part: digest for part, digest in digests.items() if parts.get(part, digest) != digest}
+    return {
+        component: digest
+        for component, digest in digests.items()
+        if components.get(component, digest) != digest
+    }
 
 
 def compute_digest(value: object) -> str:
@@ -65,6 +80,6 @@ def ignore_stage_effects(stages: Iterable[Stage]) -> Iterator[None]:
         yield
     finally:
         for stage, digests in originals:
-            old_digests = {key.part: digest for key, digest in digests.items()}
+            old_digests = {key.component: digest for key, digest in digests.items()}
             for key, digest in compute_state(stage).digests.items():
-                _stage_effects.record_change(key, old_digests.get(key.part), digest)
+                _stage_effects.record_change(key, old_digests.get(key.component), digest)

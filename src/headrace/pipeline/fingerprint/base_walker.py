@@ -58,19 +58,19 @@ class ProgramHasher(GraphHasher):
     def __init__(self, root_directories: Iterable[str]) -> None:
         super().__init__()
         self._root_directories = set(root_directories)
-        # For each part, whether all its values are times or the id of this process.
-        self._is_process_part: dict[str, bool] = {}
+        # For each component, whether all its values are times or the id of this process.
+        self._is_process_component: dict[str, bool] = {}
 
     def get_digests(self) -> dict[str, str]:
         # A constant can equal the process id by chance, so its own digest stays as an alternative.
         return {
-            part: f"{digest} process" if self._is_process_part.get(part) else digest
-            for part, digest in super().get_digests().items()
+            component: f"{digest} process" if self._is_process_component.get(component) else digest
+            for component, digest in super().get_digests().items()
         }
 
-    def _record_process_value(self, part: str, value: object) -> None:
-        is_candidate = self._is_process_part.get(part, True)
-        self._is_process_part[part] = is_candidate and is_process_value(value)
+    def _record_process_value(self, component: str, value: object) -> None:
+        is_candidate = self._is_process_component.get(component, True)
+        self._is_process_component[component] = is_candidate and is_process_value(value)
 
     def _add_root_directory(self, namespace: dict[str, Any]) -> None:
         self._root_directories.update(filter(None, [find_root_directory(namespace)]))
@@ -112,7 +112,7 @@ class BaseWalker(ProgramHasher):
         self._codes: set[CodeType] = set()
         # A class brings all its methods into the walk, also those that only the script calls.
         self._entry_names = {"__init__", "__call__"}
-        # The digests of arguments without times and process ids, by part.
+        # The digests of arguments without times and process ids, by component.
         self._masked_digests: dict[str, str] = {}
 
     def add_stage(self, kind: str, factory: StageFactory | None) -> None:
@@ -129,12 +129,12 @@ class BaseWalker(ProgramHasher):
         if factory.split is not None:
             self.add_value("split", factory.split)
 
-    def add_value(self, part: str, value: object) -> None:
-        self._values.append((part, value))
+    def add_value(self, component: str, value: object) -> None:
+        self._values.append((component, value))
         if not self._is_item:
-            self._record_process_value(part, value)
-        if part.startswith("fn_") and (masked := mask_process_values(value)) is not value:
-            self._masked_digests[part] = self._create_hasher().compute_digest(masked)
+            self._record_process_value(component, value)
+        if component.startswith("fn_") and (masked := mask_process_values(value)) is not value:
+            self._masked_digests[component] = self._create_hasher().compute_digest(masked)
 
     def compute_digests(self) -> dict[str, str]:
         while self._values:
@@ -198,7 +198,7 @@ class BaseWalker(ProgramHasher):
         return description
 
     def _describe_read(self, read: Read) -> list[Any]:
-        """Return the code that a read gives, for the current part. Data gets a part of its own."""
+        """Return the code that a read gives, for the current component. Data gets its own."""
         (scope, name), value = read.path[-1], read.value
         for namespace, _ in read.path[1:]:
             self._add_root_directory(namespace)

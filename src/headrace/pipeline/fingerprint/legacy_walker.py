@@ -54,8 +54,9 @@ class LegacyWalker(BaseWalker):
     def __init__(self, root_directories: Iterable[str], *, is_item: bool = True) -> None:
         # Like an item, a library's object counted with its internals.
         super().__init__(root_directories, is_item=is_item)
-        self._part = ""
-        # The value to hash and its names, by the part and the id of the value that the code reads.
+        self._component = ""
+        # The value to hash and its names, by the component and the id of the value that the code
+        # reads.
         self._roots: dict[tuple[str, int], tuple[object, _Names]] = {}
         self._container_names: dict[int, _Names] = {}
         # A dict's order, a name or a docstring counts only if the code inspects one of its names.
@@ -73,22 +74,22 @@ class LegacyWalker(BaseWalker):
                     names = tuple(inspect.signature(function).parameters)
                     self._roots[f"fn_{name}", id(arguments)] = arguments, names
 
-    def hash_value(self, part: str, root: object, max_objects: float = math.inf) -> None:
-        root, names = self._roots.get((part, id(root)), (root, ()))
-        self._part, self._container_names = part, {id(root): names}
-        super().hash_value(part, root, max_objects)
+    def hash_value(self, component: str, root: object, max_objects: float = math.inf) -> None:
+        root, names = self._roots.get((component, id(root)), (root, ()))
+        self._component, self._container_names = component, {id(root): names}
+        super().hash_value(component, root, max_objects)
 
     def get_digests(self) -> dict[str, str]:
         details, self._details = self._details, []
-        for part, names, detail in details:
-            if part and not self._inspected_names.isdisjoint(names):
-                self._hashes[part].update(marshal.dumps(detail, MARSHAL_VERSION))
+        for component, names, detail in details:
+            if component and not self._inspected_names.isdisjoint(names):
+                self._hashes[component].update(marshal.dumps(detail, MARSHAL_VERSION))
         return super().get_digests()
 
     def _list_children(self, value: Any, *, is_sorted: bool) -> list[Any]:
         children = super()._list_children(value, is_sorted=is_sorted)
         names = self._container_names.get(id(value), ())
-        self._details += [(self._part, *detail) for detail in _list_details(value, names)]
+        self._details += [(self._component, *detail) for detail in _list_details(value, names)]
         if not SCALAR_TYPES.issuperset(map(type, children)):
             for child, item in zip(children, _name_children(value, children, names), strict=False):
                 if isinstance(child, dict | list | tuple):

@@ -1,7 +1,7 @@
 """Digests of the code that a user's stage reaches, and of the whole state of what it reads.
 
-Each variable, argument and attribute that the user can name is a part of its own, so that a refusal
-names it, and `volatile_values` omits it without changing another part.
+Each variable, argument and attribute that the user can name is a component of its own, so that a
+refusal names it, and `volatile_values` omits it without changing another component.
 """
 
 import ast
@@ -50,7 +50,7 @@ from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.module_state import has_settings
 from headrace.pipeline.process_values import describe_seed, reduce_generator
 from headrace.pipeline.stage import Stage
-from headrace.protocol.fingerprint_parts import (
+from headrace.protocol.fingerprint_components import (
     ORDER_PREFIX,
     get_variable_name,
     hide_keys,
@@ -59,7 +59,7 @@ from headrace.protocol.fingerprint_parts import (
 
 # What a library's objects hold that differs in each process. A gap here can only refuse a job.
 _PROCESS_ATTRIBUTES = {"transformers": ("_original_object_hash",)}
-# Beyond these limits, a member counts in the part of the value that holds it.
+# Beyond these limits, a member counts in the component of the value that holds it.
 _MAX_MEMBER_DEPTH, _MAX_KEY_COUNT = 2, 64
 _TABLE_TYPES = (dict, defaultdict, Counter)
 _VARIADIC_KINDS = (inspect.Parameter.VAR_POSITIONAL, inspect.Parameter.VAR_KEYWORD)
@@ -67,14 +67,14 @@ _UNKNOWN_USES = NameUses()
 _PLAIN_TYPES = (bool, int, float, str, bytes, tuple, list, set, frozenset, dict)
 
 
-class PartKey(NamedTuple):
-    part: str
-    # The ids of the modules, classes and objects that hold the part's values.
+class ComponentKey(NamedTuple):
+    component: str
+    # The ids of the modules, classes and objects that hold the component's values.
     owner_ids: tuple[int, ...]
 
 
 class _Entry(NamedTuple):
-    part: str
+    component: str
     value: Any
     # The module whose import has created `value`, unless the script has sent it.
     module_name: str = ""
@@ -83,8 +83,9 @@ class _Entry(NamedTuple):
 
 
 class StageState(NamedTuple):
-    digests: dict[PartKey, str]
-    # The values of parts that are text or a path, and the constants of modules that code imports.
+    digests: dict[ComponentKey, str]
+    # The values of components that are text or a path, and the constants of modules that code
+    # imports.
     texts: set[str]
 
 
@@ -105,7 +106,7 @@ class _StateWalker(ProgramHasher):
         self._pending: deque[_Entry] = deque()
         self._entry = _Entry("", None)
         self._lookup_table: object = None
-        # The values of each part, as their owner's id and their use. Owners are kept alive.
+        # The values of each component, as their owner's id and their use. Owners are kept alive.
         self._indexes: dict[str, dict[tuple[int, bool], int]] = defaultdict(dict)
         self._owners: list[object] = []
         # The user's functions and classes, and the names that their code contains.
@@ -134,21 +135,21 @@ class _StateWalker(ProgramHasher):
             self._pending.append(_Entry("docstrings or other special attributes", attributes))
             self._hash_pending_entries()
         digests = {}
-        for part, digest in self.get_digests().items():
-            owner_ids = [key[0] for key in self._indexes[part.removeprefix(ORDER_PREFIX)]]
-            digests[PartKey(hide_keys(part, self._named_keys), tuple(owner_ids or [id(fn)]))] = (
-                digest
-            )
+        for component, digest in self.get_digests().items():
+            owner_ids = [key[0] for key in self._indexes[component.removeprefix(ORDER_PREFIX)]]
+            digests[
+                ComponentKey(hide_keys(component, self._named_keys), tuple(owner_ids or [id(fn)]))
+            ] = digest
         return StageState(digests, self._texts | self._names)
 
     def _hash_pending_entries(self) -> None:
         while self._pending:
             self._entry = entry = self._pending.popleft()
-            self._record_process_value(entry.part, entry.value)
+            self._record_process_value(entry.component, entry.value)
             if isinstance(entry.value, str | PurePath):
                 self._texts.add(str(entry.value))
             is_table = type(entry.value) in _TABLE_TYPES
-            self.hash_value(entry.part, self._describe_table() if is_table else entry.value)
+            self.hash_value(entry.component, self._describe_table() if is_table else entry.value)
 
     def _describe_table(self) -> list[object]:
         """Describe the dict of the current entry by a copy, as its order may count in another."""
@@ -162,8 +163,12 @@ class _StateWalker(ProgramHasher):
         return [type(original), getattr(original, "default_factory", None), table]
 
     def _get_member_prefix(self) -> str:
-        """Return the label of the current entry, or "" if its members are too deep for parts."""
-        label = "self" if self._entry.part == "code" else get_variable_name(self._entry.part) or ""
+        """Return the current entry's label, or "" if its members are too deep for components."""
+        label = (
+            "self"
+            if self._entry.component == "code"
+            else get_variable_name(self._entry.component) or ""
+        )
         return label if label.count(".") + label.count("[") < _MAX_MEMBER_DEPTH else ""
 
     def _add_value(
@@ -175,10 +180,10 @@ class _StateWalker(ProgramHasher):
         name: object = None,
         category: str = "value",
     ) -> list[object]:
-        """Add a part for `value`, which `owner` holds and which code with `uses` calls `name`.
+        """Add a component for `value`, which `owner` holds and which code with `uses` calls `name`.
 
         Returns:
-            What the current part must include to identify `value` among others of its `label`.
+            What the current component must include to identify `value` among others of its `label`.
         """
         if (attributes := _select_attributes(value, uses.list_attributes(name))) is not None:
             is_module = isinstance(value, ModuleType)
@@ -194,15 +199,15 @@ class _StateWalker(ProgramHasher):
             return references
         is_code = isinstance(value, type | FunctionType) and value.__name__ == label
         is_code = is_code and not is_library_module(value.__module__)
-        part = f"code of {label}" if is_code else f"{category} {label}"
+        component = f"code of {label}" if is_code else f"{category} {label}"
         is_lookup_table = type(value) in _TABLE_TYPES and uses.is_lookup_table(name)
-        if (key := (id(owner), is_lookup_table)) not in (indexes := self._indexes[part]):
+        if (key := (id(owner), is_lookup_table)) not in (indexes := self._indexes[component]):
             indexes[key] = len(indexes)
             self._owners.append(owner)
-            entry = _Entry(part, value, self._get_module_name(owner), is_lookup_table)
+            entry = _Entry(component, value, self._get_module_name(owner), is_lookup_table)
             if is_code:  # It may show a root directory, to which the paths in values are relative.
                 self._pending.appendleft(entry)
-            elif not is_volatile(part, self._volatile_names):
+            elif not is_volatile(component, self._volatile_names):
                 self._pending.append(entry)
         return [label, indexes[key]] if indexes[key] else []
 
@@ -240,7 +245,7 @@ class _StateWalker(ProgramHasher):
         if type(value) is dict and len(value) > 1 and is_sorted and value is not self._lookup_table:
             indexes = {id(key): index for index, key in enumerate(value)}
             order = [indexes[id(key)] for key in children[1 : 1 + len(value)]]
-            self.hash_value(f"{ORDER_PREFIX}{self._entry.part}", tuple(order))
+            self.hash_value(f"{ORDER_PREFIX}{self._entry.component}", tuple(order))
         return children
 
     def _describe_value(self, value: Any) -> list[Any]:
@@ -251,7 +256,7 @@ class _StateWalker(ProgramHasher):
             if isinstance(value, type):
                 return self._describe_class(value)
             # The name of the stage's own function is compared as the name of the stage.
-            is_stage = self._entry.part == "code" and value is self._entry.value
+            is_stage = self._entry.component == "code" and value is self._entry.value
             return ["" if is_stage else value.__name__, *self._describe_function(value)]
         if isinstance(value, ModuleType):
             self._add_root_directory(variables := vars(value))
@@ -300,7 +305,7 @@ class _StateWalker(ProgramHasher):
         return description
 
     def _describe_attributes(self, value: object, attributes: Any) -> object:
-        """Give a part to each attribute of a user's object that is the current entry's value."""
+        """Give a component to each attribute of the current entry's value, a user's object."""
         root, cls = self._entry.value, type(value)
         ignored_names = _PROCESS_ATTRIBUTES.get(get_library_name(cls.__module__), ())
         attributes = {name: attributes[name] for name in attributes if name not in ignored_names}

@@ -19,6 +19,7 @@ import os
 import pickle
 import re
 import sys
+import threading
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -32,6 +33,7 @@ from msgspec.structs import replace
 
 from headrace.batch.class_state import register_programs
 from headrace.errors import ConfigurationError
+from headrace.executor.process.child_processes import register_definitions
 from headrace.pipeline.analysis.bytecode import list_reads
 from headrace.pipeline.analysis.imported_objects import Location
 from headrace.pipeline.analysis.local_modules import (
@@ -43,6 +45,12 @@ from headrace.pipeline.analysis.object_state import describe_class, get_engine_o
 from headrace.pipeline.analysis.source_file import find_definition
 from headrace.pipeline.analysis.stage_effects import StageEffects
 from headrace.pipeline.functions import restore_script
+from headrace.pipeline.library_settings import (
+    apply_settings,
+    copy_to_thread,
+    ignore_changed_settings,
+    read_settings,
+)
 from headrace.pipeline.module_state import Variable, load_program
 from headrace.pipeline.packaging.capture import Capture
 from headrace.pipeline.packaging.pickler import CodePickler
@@ -74,6 +82,10 @@ class _DeferredCall:
         return self.function, self.arguments
 
 
+class _PickledDefinitions:
+    """Unpickles as the user's functions and classes that precede it in the pickle."""
+
+
 class _StagePickler(CodePickler):
     """Refers to an object that a local module holds too, which a copy would turn into two."""
 
@@ -84,16 +96,20 @@ class _StagePickler(CodePickler):
     def persistent_id(self, value: object) -> Location | None:
         return self._locations.get(id(value))
 
+    def reducer_override(self, value: object) -> Any:
+        if type(value) is not _PickledDefinitions:
+            return super().reducer_override(value)
+        definitions = [item for item in self.definitions if not isinstance(item, ModuleType)]
+        return list, ([item for item in definitions if not is_library_module(item.__module__)],)
+
 
 class CodePackager:
     """Pickles stages, and archives the local modules that they need."""
 
     def __init__(self, item_classes: Iterable[type] = ()) -> None:
-        # The names of the stages that use threads, after one that is bound to its thread.
-        self.threaded_stage_names: set[str] = set()
-        self._has_thread_bound_stage = False
-        # As for `JobSpec`.
-        self.name_checksums: set[int] = set()
+        # By stage name: the names and strings in its code, and the columns that its options name.
+        self._code_names: dict[str, set[str]] = {}
+        self._column_names: dict[str, set[str]] = {}
         self._module_names: set[str] = set()
         self._free_bytes = _MAX_STAGE_BYTES
         self._class_pickles: dict[object, bytes] = {}
@@ -105,23 +121,32 @@ class CodePackager:
         """Return a pickle that restores the client's state, and then gives `factory`."""
         with _report_pickling_error(stage_name):
             capture = Capture(factory, self._module_names, self._free_bytes)
-            root = factory
+            root = _add_process_state(stage_name, factory)
             if programs := self._package_row_classes(capture):
                 root = _DeferredCall(register_programs, (root, programs))
             data = self._pickle_program(root, capture, self._package_script(capture))
-        if self._has_thread_bound_stage and any(map(_THREAD_PATTERN.fullmatch, capture.names)):
-            self.threaded_stage_names.add(stage_name)
-        self._has_thread_bound_stage |= any(map(_THREAD_BOUND_PATTERN.fullmatch, capture.names))
         options = get_engine_options(getattr(factory, "fn", None)) or {}
         columns = {value for name, value in options.items() if name.endswith("_column")}
         if column := options.get("checksum_column"):
             columns.add(f"checksum_column={column}")  # `build_stored_input` keeps its values.
-        self.name_checksums.update(map(compute_name_checksum, capture.names | columns))
+        self._code_names[stage_name], self._column_names[stage_name] = capture.names, columns
         self._row_definitions |= capture.definitions
         if isinstance(stage_class := getattr(factory, "fn", None), type):
             self._variable_programs[stage_class] = b""  # It may read a large model.
         self._free_bytes -= len(data)
         return data
+
+    def has_thread_conflict(self, stage_name: str, earlier_names: list[str]) -> bool:
+        """Return whether a stage uses threads, after one that is bound to its thread."""
+        earlier = (name for key in earlier_names for name in self._code_names.get(key, ()))
+        uses_threads = any(map(_THREAD_PATTERN.fullmatch, self._code_names.get(stage_name, ())))
+        return uses_threads and any(map(_THREAD_BOUND_PATTERN.fullmatch, earlier))
+
+    def list_name_checksums(self, stage_names: Iterable[str]) -> list[int]:
+        """Return the `TableSpec.name_checksums` of a table with these stages."""
+        keys = self._code_names.keys() & stage_names
+        names = (name for key in keys for name in self._code_names[key] | self._column_names[key])
+        return sorted(set(map(compute_name_checksum, names)))
 
     def build_archive(self) -> bytes:
         """Return a zip archive of the local modules, or b"" if the stages import none."""
@@ -180,10 +205,7 @@ class CodePackager:
         return sources
 
     def _pickle_program(self, root: object, capture: Capture, script: dict[str, object]) -> bytes:
-        variables = {
-            location: item._replace(data=item.data and zstandard.compress(item.data, level=1))
-            for location, item in _stage_effects.restore_originals(capture.variables).items()
-        }
+        variables = _compress_variables(_stage_effects.restore_originals(capture.variables))
         call = _DeferredCall(restore_script, (root, script, _get_log_levels()))
         data = _StagePickler(self._module_names, capture).pickle_value(call)
         if not capture.variables:  # Executors then need not import the code that restores them.
@@ -253,15 +275,51 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
         with _report_pickling_error(stage_name):
             capture = Capture(factory, set(), _MAX_STAGE_BYTES)
             originals.append((factory, _stage_effects.restore_originals(capture.variables)))
-            data = _StagePickler(set(), capture).pickle_value(factory)
-            return pickle.dumps(_DeferredCall(load_program, ({}, data)))
+            root = _DeferredCall(register_definitions, (factory, _PickledDefinitions(), stage_name))
+            data = _StagePickler(set(), capture).pickle_value(root)
+            state = (
+                os.getpid(),
+                threading.get_ident(),
+                _compress_variables(capture.variables),
+                read_settings(),
+            )
+            return pickle.dumps(_DeferredCall(_load_client_program, (data, *state)))
 
     try:
-        yield pickle_stage
+        with ignore_changed_settings():
+            yield pickle_stage
     finally:
         for factory, variables in originals:
             for location, variable in Capture(factory, set(), _MAX_STAGE_BYTES).variables.items():
                 _stage_effects.record_change(location, variables.get(location), variable)
+
+
+def _load_client_program(
+    data: bytes,
+    client_pid: int,
+    client_thread_id: int,
+    variables: dict[Location, Variable],
+    settings: dict[str, object],
+) -> Any:
+    """The client has `variables` and `settings` already, unlike a process that its stage starts."""
+    if os.getpid() != client_pid:
+        return apply_settings(load_program(variables, data), settings)
+    if threading.get_ident() != client_thread_id:  # That of an async stage.
+        copy_to_thread(settings)
+    return load_program({}, data)
+
+
+def _add_process_state(stage_name: str, factory: object) -> _DeferredCall:
+    call = _DeferredCall(register_definitions, (factory, _PickledDefinitions(), stage_name))
+    # Without settings, executors need not import the code that applies them.
+    return _DeferredCall(apply_settings, (call, values)) if (values := read_settings()) else call
+
+
+def _compress_variables(variables: dict[Location, Variable]) -> dict[Location, Variable]:
+    return {
+        location: item._replace(data=item.data and zstandard.compress(item.data, level=1))
+        for location, item in variables.items()
+    }
 
 
 @contextlib.contextmanager

@@ -12,14 +12,22 @@ from msgspec import Struct
 from pyroaring import BitMap
 
 from headrace.protocol.messages.failure import FailedInput, Failure
-from headrace.protocol.messages.job import InputRecord, StageSpec, WorkerSpec
-from headrace.protocol.messages.observation import Observation, ObservationKey
+from headrace.protocol.messages.job import (
+    InputRecord,
+    Requirements,
+    StageSpec,
+    TableTarget,
+    WorkerSpec,
+)
+from headrace.protocol.messages.observation import FileIds, Observation, ObservationKey
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
 from headrace.protocol.messages.parts import PartId
+from headrace.protocol.messages.profile import ReportProfile, StartProfile
 from headrace.protocol.messages.reports import PlanGains, StageReport
 from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
 from headrace.protocol.messages.scan import ScanOutcome, ScanTask
 from headrace.protocol.messages.status import LogRecord
+from headrace.protocol.stage_tree import ALL_TABLES
 
 HEARTBEAT_INTERVAL_S = 0.5
 MIN_BUNDLE_AGE_S = 1.0
@@ -83,7 +91,8 @@ class Admission(Struct, frozen=True, array_like=True):
 
     # If false, the worker runs only replays and the write stage.
     is_admitted: bool = True
-    # The stages that the check has omitted, because the worker had no share of their calls.
+    # The stages that the check has omitted, because the worker had no share of their calls or
+    # their tables had no work.
     unchecked_indexes: frozenset[int] = frozenset()
 
 
@@ -100,6 +109,13 @@ class ReportIdle(Struct, tag=True):
     """The memory of a worker that has no run, and therefore sends no heartbeats."""
 
     used_bytes: int
+
+
+class ReportSurvey(Struct, tag=True):
+    """Answer `SurveyObservations`: whether each is as on this worker, or None if it lacks that."""
+
+    run_id: str
+    answers: list[tuple[ObservationKey, bool | None]]
 
 
 class RunMessage(Struct, tag=True):
@@ -146,6 +162,8 @@ class Heartbeat(RunMessage):
     supervisor_busy_share: float = 0.0
     # The share of the writer's recent busy time in which it computed, and did not wait.
     writer_computing_share: float = 0.0
+    # It changes when the counters in `stages` start at 0 again, after the worker has left the run.
+    counters_id: int = 0
 
 
 class RequestLease(RunMessage):
@@ -162,7 +180,11 @@ class RequestRow(RunMessage):
 
 
 class ReturnInputs(RunMessage):
-    """Give up inputs: the answer to `RevokeInputs`, a part of draining, or after a lost link."""
+    """Give up inputs: the answer to `RevokeInputs`, a part of draining, or after a lost link.
+
+    It also follows each finished attempt whose `InputRecord.table_mask` lacked a table, because
+    the input may need that table by now.
+    """
 
     positions: BitMap
     # The worker that had rows of these inputs when a link to it was lost.
@@ -227,6 +249,12 @@ class ReportObservations(RunMessage):
     abstentions: list[ObservationKey] = []
     # After `Register`, and before any bundle: what the run's earlier coordinators have accepted.
     accepted: list[Observation] = []
+    # Files that have changed in the run, and that this worker's stages have not written.
+    write_queries: list[FileIds] = []
+    # For each of `UpdateObservations.write_queries`: whether they have.
+    write_answers: list[tuple[FileIds, bool]] = []
+    # The path ids of scratch files that they have written again after reading them, as caches.
+    rewritten_ids: list[int] = []
 
 
 # unknown:   it may be an outage, if the stage has worked on any worker.
@@ -272,16 +300,18 @@ class StartRun(RunMessage):
 
     stages: list[StageSpec]
     module_archive: bytes
-    table_uri: str
-    epoch: int
-    schema: str | None
+    tables: list[TableTarget]
     elapsed_s: float
     job_id: str
     admission: Admission = Admission()
+    # The tables that are known to have work. The stages that only other tables need start no
+    # executor before they have rows.
+    table_mask: int = ALL_TABLES
+    requirements: Requirements | None = None
 
     @property
     def is_provisional(self) -> bool:
-        return self.epoch == 0
+        return not any(table.epoch for table in self.tables)
 
     def confirms_run(self, run: "StartRun") -> bool:
         return run.is_provisional and run.job_id == self.job_id
@@ -302,6 +332,18 @@ class UpdateObservations(RunMessage):
     accepted: list[Observation] = []
     # Another worker has observed these. The answer is this worker's value, or an abstention.
     queries: list[Observation] = []
+    # The `ReportObservations.write_queries` of other workers, and the answers to this worker's.
+    write_queries: list[FileIds] = []
+    write_answers: list[tuple[FileIds, bool]] = []
+    # After `StartRun`: the `ReportObservations.rewritten_ids` of the job's workers so far.
+    rewritten_ids: list[int] = []
+
+
+class SurveyObservations(Struct, tag=True):
+    """Compare the files and libraries of a run with those of a worker, whichever run it has."""
+
+    run_id: str
+    observations: list[Observation]
 
 
 class StopRun(RunMessage):
@@ -331,6 +373,7 @@ class GrantRewrite(RunMessage):
 
     task_id: str
     task: RewriteTask
+    table_index: int = 0
 
 
 class GrantScan(RunMessage):
@@ -390,8 +433,8 @@ class AssignPeers(RunMessage):
     hosts: dict[int, Peer | None] = {}
     # By stage index: this worker's share of `max_concurrency`, or 0 if the stage is disabled.
     call_limits: dict[int, int] = {}
-    # The table's schema, once a bundle of this run has been accepted.
-    schema: str | None = None
+    # The schema of each table, once a bundle of this run has been accepted.
+    schemas: tuple[str | None, ...] = ()
     # The previous writer, if it is draining. It still writes the attempts that are bound to it.
     draining_writer_id: str | None = None
     # By stage name: the error types that valid inputs have had, or that may be an outage.
@@ -415,7 +458,7 @@ class ResolveBundle(RunMessage):
     """Answer `ReportBundle`.
 
     The bundle is committed if `conflicts` is empty. Otherwise the inputs at `conflicts` have an
-    outcome already, and the writer reports a new bundle with the others, if there are any.
+    outcome in its table already, and the writer reports a new bundle with any others.
 
     With `is_held`, the bundle is accepted, but its commit awaits other inputs and gets a second
     answer. Until then the writer reports it again on each new connection.
@@ -429,6 +472,8 @@ class ResolveBundle(RunMessage):
 WorkerMessage = (
     Register
     | ReportIdle
+    | ReportSurvey
+    | ReportProfile
     | Heartbeat
     | RequestLease
     | RequestRow
@@ -464,4 +509,4 @@ RunUpdate = (
     | ResolveBundle
     | UpdateObservations
 )
-CoordinatorMessage = RunUpdate | StopRun
+CoordinatorMessage = RunUpdate | StopRun | SurveyObservations | StartProfile

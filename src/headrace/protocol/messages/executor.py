@@ -6,7 +6,7 @@ from msgspec import Struct
 from pyroaring import BitMap
 
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
-from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.job import StageSpec, TableTarget
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.parts import PartId, RejectedParts, SplitOptions
@@ -41,9 +41,8 @@ class Configure(_Message):
     scratch_limit_bytes: int
     budget_bytes: int
     job_id: str
-    table_uri: str
-    epoch: int
-    schema: str | None
+    # The tables below the stages, which for the writer are all.
+    tables: list[TableTarget]
     # Run at a low CPU priority.
     is_background: bool
     # What the executor reports for the agreement of the workers. A gate sees the opens itself.
@@ -90,6 +89,8 @@ class RunTask(_Message):
     part_rows: int = 0
     # Few tasks remain, so divide each of these rows into this many, where that is possible.
     min_part_count: int = 1
+    # Before a fork: the tables of all `segments`.
+    table_mask: int = 0
 
 
 class GrantBlock(_Message):
@@ -118,6 +119,18 @@ class QueryOpenCalls(_Message):
     max_task_id: int
 
 
+class ShareTask(_Message):
+    """Other executors lack rows, so queue what remains of the task's part, if that is possible."""
+
+    task_id: int
+
+
+class MarkUnits(_Message):
+    """The worker drains, so append a `PartMarker` after each further unit of the task's part."""
+
+    task_id: int
+
+
 class TrimHeap(_Message):
     """Return the memory that the allocator keeps for the next rows."""
 
@@ -126,18 +139,19 @@ class AdoptSchema(_Message):
     """The table's schema, which the writer's later files follow."""
 
     schema: str
+    table_index: int = 0
 
 
 class SetPartScope(_Message):
     """What the rows of the writer's later tasks depend on, besides the job and their input."""
 
-    run_id: str
     # The accepted ones.
     observations: list[Observation]
     # The worker has passed its check.
     may_store: bool
     # No part is stored while the writer gets the rows of split inputs faster.
     max_bytes_per_s: float = math.inf
+    table_index: int = 0
 
 
 class CloseBundle(_Message):
@@ -152,6 +166,7 @@ class RewriteBundle(_Message):
 class RunRewrite(_Message):
     task_id: str
     task: RewriteTask
+    table_index: int = 0
 
 
 class RunScan(_Message):
@@ -305,6 +320,8 @@ class BundleWritten(_Message):
     attempt_ids: list[int]
     # The bundle holds one replay and no other rows, and is never committed.
     is_replay: bool = False
+    # For a replay: the SHA-256 of each file.
+    file_digests: tuple[bytes, ...] = ()
 
 
 class BundleReplaced(_Message):
@@ -331,6 +348,8 @@ SupervisorMessage = (
     | DiscardAttempts
     | SetConcurrency
     | QueryOpenCalls
+    | ShareTask
+    | MarkUnits
     | TrimHeap
     | AdoptSchema
     | SetPartScope

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from headrace.protocol.stage_tree import ALL_TABLES
+
 # error:     an exception of unknown cause, which may be transient whatever its type or text.
 # invalid:   the exception is the input's fault by construction, as a `MediaError` is.
 # crash:     the executor's process ended while it ran only this input.
@@ -47,6 +49,8 @@ class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=F
     running_rows: tuple[int, int] = (0, 0)
     # For a timeout: the call has used the CPU throughout, so it has not waited for a service.
     is_cpu_bound: bool = False
+    # For the write stage: the table whose rows have caused it, if that is known.
+    table_mask: int = ALL_TABLES
 
     @property
     def may_be_temporary(self) -> bool:
@@ -65,3 +69,5 @@ class FailedInput(Struct, array_like=True, gc=False):
     failure: Failure
     # Whether the attempt had `AttemptOptions.hosts`.
     has_hosts: bool = False
+    # The tables of the attempt that are below the stage.
+    table_mask: int = ALL_TABLES

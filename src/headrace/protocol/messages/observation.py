@@ -18,6 +18,8 @@ ObservationKey = tuple[int, ObservationKind, str]
 #           compared with the downloads of the same name.
 # optional: another construction may read it or not, as with a cache or a scratch file.
 FileRole = Literal["required", "download", "optional"]
+# Digests of a file's path and directory entries. Two opens that share one have the same file.
+FileIds = tuple[int, ...]
 
 # The identifiers of a stage's constructions. The first requires only the files that Python code
 # has opened, which every worker sees. The second requires all, and only gated workers vote on it.
@@ -30,6 +32,8 @@ class FileDigest(Struct, frozen=True, array_like=True):
     path: str
     digest: str
     role: FileRole = "required"
+    # The path as it was opened, if that is relative to the worker's directory.
+    relative_path: str = ""
 
 
 class Observation(Struct, frozen=True, omit_defaults=True):
@@ -48,9 +52,13 @@ class Observation(Struct, frozen=True, omit_defaults=True):
     # For a file: the checksums of the ids of the inputs that were running at each of its opens.
     # If none is left, several inputs share the file. None if the worker has not opened it.
     readers: frozenset[int] | None = None
+    # For a file, with `watch_s`: how often it has changed with its input during the job.
+    revision: int = 0
     # A source row names the file. It may be a long recording, so other workers are not asked.
     is_in_row: bool = False
-    # In a table's record: the latest job that has accepted it.
+    # The absolute path of a file in `StageSpec.partly_volatile_files`. A table does not store it.
+    volatile_path: str = ""
+    # In a table's record: the latest job that has accepted it, and for a library its release.
     job_id: str = ""
 
     @property

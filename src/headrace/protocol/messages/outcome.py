@@ -10,6 +10,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+# The field path under which a comparison of two outputs reports another number of rows.
+ROW_COUNT_PATH = ("row_index",)
+
 
 class DataFile(Struct, frozen=True):
     """A durable Parquet file. `path` is relative to the table."""
@@ -39,6 +42,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
     packed_ranks: bytes = b""
     # Whether each input has exactly `schema`. Otherwise it may have types of other inputs too.
     has_exact_schema: bool = False
+    table_index: int = 0
 
     @property
     def row_count(self) -> int:
@@ -78,6 +82,8 @@ class OutputFiles(Struct, frozen=True, tag=True, array_like=True):
     paths: tuple[str, ...]
     # The input has further rows, which a replay with `max_row_count` has omitted.
     is_prefix: bool = False
+    # For a replay: the SHA-256 of each file. The coordinator reads equal files only once.
+    file_digests: tuple[bytes, ...] = ()
 
 
 class TypeCheck(Struct, frozen=True):

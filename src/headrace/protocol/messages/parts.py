@@ -9,33 +9,39 @@ INITIAL_PART_ROWS = 128
 
 
 class PartId(Struct, frozen=True, order=True, array_like=True, gc=False):
-    """The output of the units from `start` to `stop` of one input in one run."""
+    """The output of the units from `start` to `stop` of one input in one job."""
 
+    # That of the input in the current run. The part's path does not depend on it.
     position: int
     # A digest of the input's id, by which a deletion finds the part.
     input_key: str
-    # A digest of the values that define all units of the input.
+    # A digest of the input's version, and of the values that define all its units.
     digest: str
     start: int
     stop: int
+    # The table in whose directory it is stored.
+    table_index: int = 0
 
 
 class PartMarker(Struct, frozen=True, array_like=True, gc=False):
-    """What a child of an attempt's root without rows tells the writer."""
+    """What a segment without rows tells the writer. A unit has at most one marker per table."""
 
     digest: str
     start: int
     stop: int
-    # The root's children from this index up to the marker have the output of those units. With
+    # The marker's siblings from this index up to the marker have the output of those units. With
     # None, the output is a stored part, and belongs at the marker's path.
     first_child_index: int | None
 
 
 class SplitOptions(Struct, frozen=True, array_like=True):
-    """What an attempt knows from the earlier attempts at its input."""
+    """What an attempt knows of its input, and from the earlier attempts at that."""
 
     stored_parts: tuple[PartId, ...] = ()
     is_unsplit: bool = False
+    # Set for a replay of a whole input. It is in each digest, so a role uses only its own parts.
+    replay_role: str = ""
+    input_version: int = 0
 
 
 class RejectedParts(Struct, frozen=True, tag=True, array_like=True):

@@ -67,6 +67,12 @@ class ReturnCredit(_Message):
     credit_id: int
 
 
+class RequestParts(_Message):
+    """The sender has an idle core, and asks for the rest of the running parts of a stage."""
+
+    stage_index: int
+
+
 class Transfer(_Message):
     """Spend a credit. The payload is the bytes of `segments`, concatenated."""
 
@@ -81,6 +87,8 @@ class Transfer(_Message):
     options: dict[int, AttemptOptions] = {}
     # For the attempts that are not split yet.
     split_options: dict[int, SplitOptions] = {}
+    # For the attempts that do not run for all tables.
+    table_masks: dict[int, int] = {}
 
 
 class Pause(Struct, array_like=True):
@@ -110,6 +118,7 @@ PeerMessage = (
     | GrantCredit
     | RefuseCredit
     | ReturnCredit
+    | RequestParts
     | Transfer
     | PauseAttempts
     | SettleAttempts

@@ -1,6 +1,9 @@
 """The measurements of each stage that a worker reports to the coordinator."""
 
+import operator
+
 from msgspec import Struct
+from msgspec.structs import astuple
 
 
 class StageCounters(Struct, array_like=True):
@@ -21,10 +24,16 @@ class StageCounters(Struct, array_like=True):
     output_bytes: int = 0
     # The part of `executor_s` in which the stage needed another executor that did not fit.
     memory_limited_s: float = 0.0
-    # Samples that found a synchronous call or generator step ended: progress within a task.
-    step_count: int = 0
+    # It grows, by no particular amount, while calls return or generators yield without an error.
+    return_count: int = 0
     # The part of `starved_s` and `blocked_s` that this stage waited to repeat a failed call.
     backoff_s: float = 0.0
+
+    def __add__(self, other: "StageCounters") -> "StageCounters":
+        return StageCounters(*map(operator.add, astuple(self), astuple(other)))
+
+    def __sub__(self, other: "StageCounters") -> "StageCounters":
+        return StageCounters(*map(operator.sub, astuple(self), astuple(other)))
 
 
 class StageReport(Struct, array_like=True):
@@ -40,6 +49,9 @@ class StageReport(Struct, array_like=True):
     # The most calls that may be in flight: the worker's share of `max_concurrency`, or more while
     # calls that began under a larger share are running.
     call_bound: int = 0
+    # The executors that make a call or wait to repeat one, and those whose call uses a core.
+    calling_count: int = 0
+    computing_count: int = 0
 
 
 class PlanGains(Struct, array_like=True):

@@ -7,6 +7,7 @@ from msgspec import Struct
 from headrace.protocol.codec import encode_message
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.job import JobSpec
+from headrace.protocol.messages.profile import ProfileStage, StackSamples
 from headrace.protocol.messages.status import ClusterStatus, JobHistory, JobStatus, LogRecord
 from headrace.protocol.transport.framing import MAX_MESSAGE_BYTES
 from headrace.units import MIB, format_size
@@ -67,6 +68,20 @@ class Term(Struct, frozen=True, tag=True):
         return self.state_id == other.state_id and self.number > other.number
 
 
+class AwaitUpgrade(Struct, tag=True):
+    """Takes the place of `Register` if the coordinator has another protocol version.
+
+    The worker is then listed with a fault, and gets only `Term` and `LeaseNotice`.
+    """
+
+    worker_id: str
+    release: str
+    protocol_version: int
+    memory_bytes: int
+    cpu_count: int
+    resources: dict[str, int]
+
+
 class LeaseNotice(Struct, tag=True):
     """Tells clients and workers that a standby may have taken over, or that this is over.
 
@@ -104,8 +119,16 @@ class RequestRefused(Struct, tag=True):
     is_store_unavailable: bool = False
 
 
-Request = SubmitJob | GetJob | CancelJob | GetCluster | GetHistory
-Reply = JobReply | ClusterStatus | JobHistory | UnknownJob | RequestRefused | SubmissionNotice
+Request = SubmitJob | GetJob | CancelJob | GetCluster | GetHistory | ProfileStage
+Reply = (
+    JobReply
+    | ClusterStatus
+    | JobHistory
+    | StackSamples
+    | UnknownJob
+    | RequestRefused
+    | SubmissionNotice
+)
 
 
 def find_size_error(spec: JobSpec) -> str | None:

@@ -37,6 +37,8 @@ class RewriteTask(Struct, frozen=True, kw_only=True):
     keeps_inputs: bool = False
     # Fail unless all rows of the only file fit the declaration in `schema`.
     checks_declaration: bool = False
+    # False for the file of a bundle that awaits its commit. The status counts no such task.
+    is_table_file: bool = True
 
 
 class RewriteResult(Struct, frozen=True, tag=True):

@@ -2,7 +2,6 @@
 
 from msgspec import Struct
 
-from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.parts import PartMarker
 
 # The `block` of a segment without rows.
@@ -39,6 +38,19 @@ class Segment(Struct, array_like=True, gc=False):
     suspect_batch_id: int = 0
     # Only in a segment without rows.
     marker: PartMarker | None = None
+    # The tables for which its rows are. A fork narrows it, and at the writer it has one bit.
+    table_mask: int = 1
+
+    @property
+    def table_index(self) -> int:
+        """Only for a segment of the write stage."""
+        return self.table_mask.bit_length() - 1
+
+    def build_child(self, path: tuple[int, ...], row_count: int) -> "Segment":
+        """Return the identity of some of its output, without a location in the arena."""
+        child = Segment(self.attempt_id, self.position, self.input_id, path, row_count, 0, 0)
+        child.table_mask = self.table_mask
+        return child
 
     def get_row_index(self, row_offset: int) -> int | None:
         return None if self.first_row_index is None else self.first_row_index + row_offset
@@ -51,18 +63,3 @@ def measure_segments(segments: list[Segment]) -> tuple[int, int]:
         row_count += segment.row_count
         size_bytes += segment.size_bytes
     return row_count, size_bytes
-
-
-def find_reordered_indexes(stages: list[StageSpec]) -> list[int]:
-    """Return the stages that get all segments of an attempt in one executor, in path order.
-
-    These are the ordered stages after the first flat_map, and the flat_map stages before them.
-    The latter then emit in order, so pausing them bounds what waits for an ordered stage.
-    """
-    first_index = next((i for i, s in enumerate(stages) if s.kind == "flat_map"), len(stages))
-    last_index = max((i for i, stage in enumerate(stages) if stage.is_ordered), default=0)
-    return [
-        index
-        for index in range(first_index + 1, last_index + 1)
-        if stages[index].kind == "flat_map" and not stages[index].is_async
-    ]

@@ -1,18 +1,26 @@
 """Measurements that workers report, and the views of them that the coordinator serves."""
 
-from typing import Literal
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from typing import Literal, TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, field
 
+from headrace.errors import ConfigurationError
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.protocol.messages.reports import StageCounters
+from headrace.storage.uri import normalize_uri, redact_text
+
+T = TypeVar("T")
 
 EventKind = Literal[
     "job_submitted",
     "job_started",
     "job_ended",
     "coordinator_changed",
+    "coordinator_paused",
     "worker_joined",
     "worker_moved",
     "worker_drained",
@@ -130,6 +138,13 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     expansion: float
     mean_batch_rows: float
     counters: StageCounters
+    # Stages are in preorder. These are the forks above the stage, and whether one is its parent.
+    fork_count: int = 0
+    starts_branch: bool = False
+    # With several tables: the index in `JobStatus.tables` of each that gets the stage's output.
+    table_indexes: tuple[int, ...] = ()
+    # How long calls have run without one that has returned or yielded, from 10 s on.
+    silent_s: float = 0.0
 
 
 class OpenCircuit(Struct, frozen=True, kw_only=True):
@@ -158,12 +173,56 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
 JobState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled"]
 
 
+class TableStatus(Struct, frozen=True, kw_only=True):
+    """One table of a job. Each count is that of a `JobStatus` whose job writes only this table."""
+
+    committed_count: int = 0
+    error_count: int = 0
+    skipped_count: int = 0
+    skipped_error_count: int = 0
+    changed_count: int = 0
+    duplicate_count: int = 0
+    remaining_count: int = 0
+    row_count: int = 0
+    recent_errors: list[ErrorEntry] = []
+
+
+class TableMapping(Mapping[str, T]):
+    """A value for each table of a job. A key may be any spelling of the table's URI, or a path."""
+
+    def __init__(self, values: dict[str, T]) -> None:
+        self._values = values
+
+    def __getitem__(self, uri: str | os.PathLike[str]) -> T:
+        if (key := os.fspath(uri)) not in self._values:
+            with suppress(ConfigurationError):
+                key = redact_text(normalize_uri(key).rstrip("/"))
+        return self._values[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._values)
+
+    def __len__(self) -> int:
+        return len(self._values)
+
+    def __repr__(self) -> str:
+        return repr(self._values)
+
+
 class JobStatus(Struct, frozen=True, kw_only=True):
-    """The progress of a job, or its result once `has_ended`."""
+    """The progress of a job, or its result once `has_ended`.
+
+    With several tables, each input still counts once: as remaining while any table lacks it, then
+    as an error if the job has given it an entry in any table, and as skipped if no table needed it.
+    `row_count` is the sum over the tables.
+    """
 
     job_id: str
     state: JobState
+    # The first of `tables`.
     table_uri: str
+    # By URI, in the order of the job's tables. Empty in a status that an earlier release has saved.
+    table_statuses: dict[str, TableStatus] = field(default_factory=dict, name="tables")
     priority: int = 0
     worker_count: int = 0
     # The cause of a failure, what the job is waiting for, or the result of a maintenance job.
@@ -188,6 +247,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     held_count: int = 0
     # The shards whose samples `input_count` lacks in part or in whole. There is no `eta_s` then.
     unscanned_count: int = 0
+    # Meanwhile, the shards that this run has scanned to their end.
+    scanned_count: int = 0
     # The tasks that rewrite files of the table, as far as they are known.
     pending_rewrite_count: int = 0
     finished_rewrite_count: int = 0
@@ -208,6 +269,15 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     repeated_count: int = 0
     has_uncounted_repeats: bool = False
     unchecked_worker_count: int = 0
+
+    @property
+    def tables(self) -> TableMapping[TableStatus]:
+        """The counts of each table, by the URI that `write_delta` was given."""
+        return TableMapping(self.table_statuses or {self.table_uri: self.extract_counts()})
+
+    def extract_counts(self) -> TableStatus:
+        """Return the counts of the whole job, which are those of its table if it has only one."""
+        return TableStatus(**{name: getattr(self, name) for name in TableStatus.__struct_fields__})
 
     @property
     def has_ended(self) -> bool:
@@ -234,3 +304,8 @@ class ClusterStatus(Struct, frozen=True, tag=True):
     is_standby: bool = False
     # Only a dashboard reports these.
     other_dashboards: list[DashboardLink] = []
+    # By resource, with "cpu" for the stages that name none: how many workers the jobs can use.
+    desired_workers: dict[str, int] = {}
+    # Those of the coordinator, as in `WorkerSpec`.
+    release: str = ""
+    protocol_version: int = 0

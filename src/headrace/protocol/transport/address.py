@@ -7,6 +7,7 @@ from headrace.errors import ConfigurationError
 
 DEFAULT_HOST = "127.0.0.1"
 DEFAULT_PORT = 7400
+MAX_PORT = 65535
 DEFAULT_ADDRESS = f"{DEFAULT_HOST}:{DEFAULT_PORT}"
 ADDRESS_VARIABLE = "HEADRACE_ADDRESS"
 
@@ -16,7 +17,7 @@ _ADDRESS_PATTERN = re.compile(r"(?:\[([\w:.%]+)\]|([\w.-]*))(?::(\d{1,5}))?", re
 def parse_address(address: str) -> tuple[str, int]:
     """Return the host and port of `address`. They default to loopback and `DEFAULT_PORT`."""
     match = _ADDRESS_PATTERN.fullmatch(address.strip())
-    if match is None or match[0].isdigit() or ".." in address or int(match[3] or 0) > 65535:
+    if match is None or match[0].isdigit() or ".." in address or int(match[3] or 0) > MAX_PORT:
         raise ConfigurationError(
             f"invalid address {address!r}: expected HOST:PORT, such as {DEFAULT_ADDRESS} or "
             f"[::1]:{DEFAULT_PORT}"

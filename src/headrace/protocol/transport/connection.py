@@ -76,6 +76,8 @@ class Connection:
         self.local_host: str = "" if sock.family == socket.AF_UNIX else sock.getsockname()[0]
         self.is_encrypted = isinstance(sock, ssl.SSLSocket)
         self.is_closed = False
+        # As for `Handshake`.
+        self.has_other_protocol = False
         self._loop = asyncio.get_running_loop()
         self._socket = sock
         self.handler = handler
@@ -106,10 +108,10 @@ class Connection:
 
     @property
     def is_silent(self) -> bool:
-        """Whether the connection would have timed out without `tolerate_partitions`."""
+        """Whether the connection would have timed out without `tolerate_network_partitions`."""
         return self._silent_interval_count > framing.MAX_SILENT_INTERVALS
 
-    def tolerate_partitions(self) -> None:
+    def tolerate_network_partitions(self) -> None:
         """Stay open during a short partition, after which TCP retransmits what was lost."""
         self._max_silent_intervals = framing.MAX_PARTITIONED_INTERVALS
         timeout_ms = int(2000 * self._max_silent_intervals * framing.KEEPALIVE_INTERVAL_S)
@@ -248,6 +250,10 @@ class Connection:
 
     def _read_frames(self) -> None:
         total_bytes, is_drained = 0, False
+        # uvloop stops polling a socket that has an error, such as a reset, after this one callback.
+        has_error = not self.is_closed and self._socket.getsockopt(
+            socket.SOL_SOCKET, socket.SO_ERROR
+        )
         while not self.is_closed:
             if payload := self._payload:
                 if not self._receive_payload(payload):
@@ -261,13 +267,13 @@ class Connection:
                     self.handler.handle_message(self, message)
                 else:
                     self._start_payload(message, payload_bytes)
-            elif is_drained or total_bytes >= _CALLBACK_LIMIT_BYTES:
+            elif is_drained or (total_bytes >= _CALLBACK_LIMIT_BYTES and not has_error):
                 return
             else:
                 size_bytes = self._receive_bytes()
                 total_bytes += size_bytes
                 # After a short read the socket is probably empty. If not, the loop calls again.
-                is_drained = size_bytes < _TLS_RECORD_BYTES
+                is_drained = size_bytes < (1 if has_error else _TLS_RECORD_BYTES)
 
     def _receive_bytes(self) -> int:
         """Read at least a whole TLS record: bytes left in OpenSSL would wake no event loop."""

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import logging
 import socket
+from collections.abc import Iterator
+from concurrent import futures
 from select import POLLIN
 from typing import Any, TypeVar
 
@@ -42,10 +44,18 @@ T = TypeVar("T")
 
 
 class Listener:
-    """A listening socket. Its handler sees only connections that have proved the token."""
+    """A listening socket. Its handler sees only connections that have proved the token.
+
+    With `tls_pool`, TLS handshakes compute on its threads, each for up to 5 ms without the GIL.
+    """
 
     def __init__(
-        self, sock: socket.socket, security: Security, message_type: Any, handler: Handler
+        self,
+        sock: socket.socket,
+        security: Security,
+        message_type: Any,
+        handler: Handler,
+        tls_pool: futures.Executor | None = None,
     ) -> None:
         sock.setblocking(False)
         self.address = format_address(*sock.getsockname()[:2])
@@ -56,6 +66,7 @@ class Listener:
         self._handler = handler
         self._handshakes: dict[Handshake, asyncio.Task[None]] = {}
         self._tls_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_TLS_HANDSHAKES)
+        self._tls_pool = tls_pool
         self._resume_accepting()
 
     def close(self) -> None:
@@ -98,7 +109,7 @@ class Listener:
     async def _admit_peer(self, handshake: Handshake) -> None:
         try:
             await _establish_connection(
-                handshake, self._message_type, self._handler, self._tls_semaphore
+                handshake, self._message_type, self._handler, self._tls_semaphore, self._tls_pool
             )
         except (AuthenticationError, OSError) as error:
             # The connecting side reports the cause. At a higher level anyone could fill the log.
@@ -128,7 +139,7 @@ async def connect(
     """Connect to a listener that sends `message_type`. `handler` is not called before the return.
 
     Raises:
-        AuthenticationError: The listener has another token, protocol version or TLS setting.
+        AuthenticationError: The listener has another token or TLS setting, or an earlier release.
         OSError: The connection failed or timed out; another attempt may succeed.
     """
     handshake = Handshake(await _open_socket(address), security, is_server=False, is_worker=True)
@@ -195,22 +206,40 @@ async def _establish_connection(
     message_type: Any,
     handler: Handler,
     tls_semaphore: asyncio.Semaphore | None = None,
+    tls_pool: futures.Executor | None = None,
 ) -> Connection:
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             for event in handshake.authenticate_peer():
                 await _wait_for_event(handshake.sock.fileno(), event)
         if handshake.requires_tls:
+            # A client would time out behind the workers of a whole cluster.
+            semaphore = tls_semaphore if handshake.is_peer_worker else None
             async with (
                 asyncio.timeout(TLS_HANDSHAKE_TIMEOUT_S),
-                tls_semaphore or contextlib.nullcontext(),
+                semaphore or contextlib.nullcontext(),
             ):
-                for event in handshake.start_tls():
-                    await _wait_for_event(handshake.sock.fileno(), event)
-        return Connection(handshake.sock, message_type, handler, use_keepalive=True)
+                steps = handshake.start_tls()
+                while next_event := await _run_step(steps, tls_pool):
+                    await _wait_for_event(handshake.sock.fileno(), next_event)
+        connection = Connection(handshake.sock, message_type, handler, use_keepalive=True)
+        connection.has_other_protocol = handshake.has_other_protocol
+        return connection
     except BaseException:
         handshake.sock.close()
         raise
+
+
+async def _run_step(steps: Iterator[int], pool: futures.Executor | None) -> int | None:
+    """Return the next of `steps`. Even after a cancellation, no thread uses the socket any more."""
+    if pool is None:
+        return next(steps, None)
+    future = pool.submit(next, steps, None)
+    try:
+        return await asyncio.wrap_future(future)
+    finally:
+        if not future.cancel():
+            futures.wait([future])
 
 
 async def _wait_for_event(descriptor: int, event: int) -> None:

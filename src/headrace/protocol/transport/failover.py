@@ -8,6 +8,7 @@ from typing import Any
 from headrace.errors import AuthenticationError
 from headrace.protocol.messages.requests import Term
 from headrace.protocol.transport.endpoints import Connection, Handler, connect, exchange_messages
+from headrace.protocol.transport.handshake import EarlierReleaseError
 from headrace.protocol.transport.security import Security
 
 logger = logging.getLogger(__name__)
@@ -29,7 +30,7 @@ async def connect_to_any(
 
     Raises:
         AuthenticationError: Only without `has_authenticated`. Once the token has worked, whatever
-            else has taken an address is waited out.
+            else has taken an address is waited out. So is a coordinator of an earlier release.
     """
 
     async def connect_repeatedly(address: str) -> tuple[str, Connection]:
@@ -38,7 +39,8 @@ async def connect_to_any(
             try:
                 return address, await connect(address, security, message_type, handler)
             except (OSError, AuthenticationError) as error:
-                if isinstance(error, AuthenticationError) and not has_authenticated:
+                is_refused = isinstance(error, AuthenticationError) and not has_authenticated
+                if is_refused and not isinstance(error, EarlierReleaseError):
                     raise
                 failure_count += 1
                 if failure_count == _REPORTED_FAILURE_COUNT:

@@ -20,8 +20,8 @@ from select import POLLIN, POLLOUT
 from headrace.errors import AuthenticationError
 from headrace.protocol.transport.address import format_address, is_loopback
 from headrace.protocol.transport.security import TOKEN_VARIABLE, Security
+from headrace.protocol.version import MIN_DERIVED_VERSION, get_protocol_version
 
-PROTOCOL_VERSION = 4
 HANDSHAKE_TIMEOUT_S = 5.0
 # After the proofs, a peer may wait behind the TLS handshakes of a whole reconnecting cluster.
 TLS_HANDSHAKE_TIMEOUT_S = 15.0
@@ -32,6 +32,10 @@ _HELLO = struct.Struct(f"<HB{_NONCE_BYTES}s")
 _REFUSAL = bytes(32)
 # In the byte of the TLS policy. A standby reads it before any proof, to time its takeover.
 _WORKER_FLAG = 0x80
+
+
+class EarlierReleaseError(AuthenticationError):
+    """The peer has proved the token, but its release cannot be upgraded one process at a time."""
 
 
 class _TlsPolicy(IntEnum):
@@ -52,6 +56,9 @@ class Handshake:
     ) -> None:
         self.sock = sock
         self.requires_tls = False
+        # The peer then understands only the messages that all protocol versions share.
+        self.has_other_protocol = False
+        self.is_peer_worker = False
         self._security = security
         self._is_server = is_server
         self._flags = _WORKER_FLAG if is_worker else 0
@@ -63,10 +70,11 @@ class Handshake:
             list(self.start_tls())
 
     def authenticate_peer(self) -> Generator[int, None, None]:
-        """Exchange hellos and proofs, and set `requires_tls`.
+        """Exchange hellos and proofs, and set the attributes that describe the peer.
 
         Raises:
-            AuthenticationError: The peer has another token, protocol version or TLS setting.
+            AuthenticationError: The peer has another token or TLS setting.
+            EarlierReleaseError: It refuses every other protocol version.
             OSError: The connection failed; another attempt may succeed.
         """
         endpoint = self.sock.getpeername()
@@ -77,7 +85,7 @@ class Handshake:
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
         policy = self._select_policy(endpoint[0])
-        hello = _HELLO.pack(PROTOCOL_VERSION, policy | self._flags, os.urandom(_NONCE_BYTES))
+        hello = _HELLO.pack(get_protocol_version(), policy | self._flags, os.urandom(_NONCE_BYTES))
         # Hello and proof together fit in any socket's send buffer, so sending never blocks.
         self.sock.sendall(_MAGIC + hello)
         if (yield from self._receive_exactly(len(_MAGIC))) != _MAGIC:
@@ -91,12 +99,14 @@ class Handshake:
             )
 
         peer_version, peer_policy, _ = _HELLO.unpack(peer_hello)
+        self.is_peer_worker = bool(peer_policy & _WORKER_FLAG)
         peer_policy &= ~_WORKER_FLAG
-        if peer_version != PROTOCOL_VERSION:
-            raise AuthenticationError(
-                f"{peer} uses protocol version {peer_version} and this process uses version "
-                f"{PROTOCOL_VERSION}: install the same Headrace release on both"
+        if peer_version < MIN_DERIVED_VERSION:
+            raise EarlierReleaseError(
+                f"{peer} runs a Headrace release before 0.2.0, with protocol version "
+                f"{peer_version}: install the same release on both"
             )
+        self.has_other_protocol = peer_version != get_protocol_version()
         self.requires_tls = _TlsPolicy.REQUIRED in (policy, peer_policy)
         if self.requires_tls and _TlsPolicy.DISABLED in (policy, peer_policy):
             local, remote = ("off", "on") if policy == _TlsPolicy.DISABLED else ("on", "off")

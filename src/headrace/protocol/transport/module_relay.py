@@ -7,8 +7,7 @@ import asyncio
 import contextlib
 import struct
 
-from msgspec import Struct
-
+from headrace.protocol.messages.code import GetModules, GetOriginalModules
 from headrace.protocol.transport.endpoints import Connection, exchange_messages
 from headrace.protocol.transport.framing import encode_header
 from headrace.protocol.transport.security import Security
@@ -20,25 +19,6 @@ FAN_OUT = 6
 BURST_S = 2.0
 # How long a source waits for its own copy.
 SOURCE_TIMEOUT_S = 10.0
-
-
-class FetchModules(Struct, tag=True):
-    """Precedes a `StartRun` whose archive is to be fetched from the worker at `address`."""
-
-    job_id: str
-    address: str
-
-
-class GetModules(Struct, tag=True, array_like=True):
-    """Ask a worker for a job's archive. The reply is `bytes`, and empty if it has none."""
-
-    job_id: str
-
-
-class GetOriginalModules(Struct, tag=True):
-    """The same for the coordinator, whose messages are maps where those of peers are arrays."""
-
-    job_id: str
 
 
 class RelayTree:

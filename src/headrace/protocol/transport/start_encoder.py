@@ -6,13 +6,13 @@ which the worker appends to a file, and each executor unpickles it from there.
 
 import pickle
 import secrets
-from collections.abc import Callable
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.protocol.codec import encode_message
+from headrace.protocol.messages.code import FactoryChunk
 from headrace.protocol.messages.control import StartRun
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.transport.framing import encode_frame, encode_header
@@ -21,14 +21,6 @@ from headrace.units import MIB
 CHUNK_BYTES = MIB
 # In field order.
 _SHARED_FIELDS = ("stages", "module_archive")
-
-
-class FactoryChunk(Struct, tag=True):
-    """A part of the factory of a stage in the next `StartRun`, where that factory is empty."""
-
-    name: str
-    offset: int
-    data: bytes
 
 
 class StartRunEncoder:
@@ -108,15 +100,20 @@ class FactorySpool:
 
 
 class _FactoryFile(Struct):
+    """Unpickles as the factory in the file."""
+
     path: Path
     error: str
 
-    def __call__(self) -> object:
-        if self.error:
-            raise OSError(f"cannot write the stage to the scratch directory: {self.error}")
-        with self.path.open("rb") as file:
-            factory: Callable[[], object] = pickle.load(file)
-        return factory()
+    def __reduce__(self) -> tuple[object, ...]:
+        return _load_factory, (self.path, self.error)
+
+
+def _load_factory(path: Path, error: str) -> object:
+    if error:
+        raise OSError(f"cannot write the stage to the scratch directory: {error}")
+    with path.open("rb") as file:
+        return pickle.load(file)
 
 
 def _format_name(message: StartRun, stage_index: int) -> str:

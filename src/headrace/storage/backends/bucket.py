@@ -3,18 +3,18 @@
 import os
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
-from functools import cache, cached_property, lru_cache
+from functools import lru_cache
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
-from obstore import exceptions, sign
-from obstore.store import AzureStore, GCSStore, HTTPStore, S3Store
+from obstore.store import AzureStore, GCSStore, S3Store
 
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket_failures import Action, classify_response, find_error_code
+from headrace.storage.backends.certificates import describe_invalid_certificate, read_ca_bundle
 from headrace.storage.backends.cloud_options import (
     CREDENTIAL_HINTS,
     build_container_url,
@@ -23,11 +23,13 @@ from headrace.storage.backends.cloud_options import (
     read_gcs_url,
 )
 from headrace.storage.backends.http_failures import HOST_OUTAGE_TIMEOUT_S
+from headrace.storage.backends.obstore_module import load_obstore
 from headrace.storage.backends.redirects import (
     BlockedRedirectError,
     build_proxy_options,
     is_blocked_redirect,
 )
+from headrace.storage.backends.responses import WrongRegionError, may_mean_wrong_region
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
     CredentialsUnavailableError,
@@ -41,9 +43,8 @@ from headrace.storage.failures import (
 from headrace.storage.uri import get_bucket_name, get_cloud, redact_text, split_bucket_uri
 
 if TYPE_CHECKING:
-    from urllib.request import Request
-
     from obstore import GetOptions, GetResult
+    from urllib3 import BaseHTTPResponse
 
 Client = S3Store | GCSStore | AzureStore
 T = TypeVar("T")
@@ -60,6 +61,7 @@ _BACKOFF = {"init_backoff": timedelta(seconds=0.05), "max_backoff": timedelta(se
 # `obstore` exposes the HTTP status and the service's error code only in the text of its errors.
 _STATUS_PATTERN = re.compile(r"(?:status |\()code: (\d{3})\b")
 _TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error)")
+_CERTIFICATE_PATTERN = re.compile(r"InvalidCertificate\(\s*(?:Other\(\s*OtherError\(\s*)?(\w+)")
 # A request that the client could not build, as opposed to a response that it could not parse.
 _CONFIGURATION_PATTERN = re.compile(r"builder error|not (yet )?(supported|implemented)", re.I)
 _TOKEN_REQUEST_PATTERN = re.compile(
@@ -80,13 +82,15 @@ _DOT_SEGMENT_PATTERN = re.compile(r"(^|/)\.\.?(/|$)")
 class Bucket:
     """The clients of one bucket, shared by all threads of a process."""
 
-    def __init__(self, uri: str, options: dict[str, str]) -> None:
+    def __init__(self, uri: str, options: dict[str, str], ca_bundle: str) -> None:
         self.uri = uri
         self.cloud = get_cloud(uri)
         # Google Cloud and Azure compare an offset with each key. So does an S3 service that sorts.
         self.is_known_to_sort = self.cloud != "s3"
-        self._options = options
-        self._has_succeeded = False
+        # Those of `read_cloud_options`, with the region that the service has named.
+        self.options = options
+        self._ca_bundle = ca_bundle
+        self._has_succeeded = self._has_new_region = False
         # The service has reported a missing object with an error code.
         self._has_not_found_code = False
         self._last_found_key = ""
@@ -95,14 +99,14 @@ class Bucket:
         # When the current series of failed token requests began.
         self._first_token_failure_s: float | None = None
         self._is_anonymous = options.get("aws_skip_signature", "").lower() in ("true", "1")
-        if self._is_anonymous:
-            # Only signing reveals the URL of an object, and signing needs some credentials.
-            self._options |= dict.fromkeys(["aws_access_key_id", "aws_secret_access_key"], "none")
-        self.client = self._create_client()
         # A job starts by provoking a conflict, so it then needs no second conditional client.
         self._conflict_time_s = time.monotonic()
-        self._get_cached_client = cache(self._create_client)
-        self._get_client_at = lru_cache(maxsize=16)(self._create_client_at)
+        self._get_cached_client = lru_cache(maxsize=64)(self._create_client_for)
+        self._get_client()  # An invalid configuration fails here.
+
+    @property
+    def client(self) -> Client:
+        return self._get_client()
 
     def select_client(self, key: str, *, is_conditional: bool = False) -> Client:
         """Return the client for the regular `key`, with a longer timeout after it exceeded one.
@@ -112,21 +116,21 @@ class Bucket:
                 connection after one, which would fail the next request on it.
         """
         if timeout_s := self._timeouts_s.get(key):
-            return self._get_cached_client(0, response_timeout_s=timeout_s)
+            return self._get_client(idle_connection_count=0, response_timeout_s=timeout_s)
         if not is_conditional:
             return self.client
         is_reusable = time.monotonic() > self._conflict_time_s + _CONNECTION_CLOSE_TIMEOUT_S
-        return self._get_cached_client(_IDLE_CONNECTION_COUNT if is_reusable else 0)
+        return self._get_client(idle_connection_count=_IDLE_CONNECTION_COUNT if is_reusable else 0)
 
-    @cached_property
+    @property
     def retrying_client(self) -> Client:
         """The client for listings and deletions, which one failed request would restart."""
-        return self._create_client(retry_count=_REQUEST_RETRY_COUNT)
+        return self._get_client(retry_count=_REQUEST_RETRY_COUNT)
 
     def select_multipart_client(self, key: str) -> Client:
         """Return a client that retries each part of `key`, unless that has exceeded its timeout."""
         timeout_s = self._timeouts_s.get(key, _RESPONSE_TIMEOUT_S)
-        return self._get_cached_client(
+        return self._get_client(
             retry_count=_REQUEST_RETRY_COUNT,
             response_timeout_s=timeout_s,
             retry_timeout_s=timeout_s,
@@ -151,27 +155,27 @@ class Bucket:
             )
         directory, _, name = key.rpartition("/")
         if is_regular_key(name):
-            return self._get_client_at(f"/{quote(directory)}"), name
-        return self._get_client_at(f"/{quote(key)}#"), "ignored"
+            return self._get_client(**self._build_endpoint(f"/{quote(directory)}")), name
+        return self._get_client(**self._build_endpoint(f"/{quote(key)}#")), "ignored"
 
     def request_object(self, key: str, options: "GetOptions | None" = None) -> "GetResult":
         """Send a GET, for `translate_errors`. The target of a redirect gets no credentials."""
         client, path = self.locate_key(key)
         try:
             return client.get(path, options=options)
-        except exceptions.BaseError as error:
+        except load_obstore().exceptions.BaseError as error:
             if not is_blocked_redirect(error):
                 raise
-            from headrace.storage.backends.http import find_redirect_target
+            from headrace.storage.backends.http_client import find_redirect_target
 
-            if not (url := find_redirect_target(self.sign_url(key))):
+            if not (url := find_redirect_target(f"{self.uri}/{key}", self.sign_url(key))):
                 raise
-            target = HTTPStore(
+            target = load_obstore().store.HTTPStore(
                 url,
-                client_options=_build_client_options(0, self._timeouts_s.get(key), allow_http=True),
+                client_options=self._build_client_options(0, self._timeouts_s.get(key), True),
                 retry_config={"max_retries": 0},
             )
-            response = target.get("", options=options)
+            response: GetResult = target.get("", options=options)
             if self.cloud == "az" and not response.meta["e_tag"]:
                 raise  # It may be a gateway's page, which the Azure client refuses too.
             return response
@@ -179,21 +183,44 @@ class Bucket:
     def sign_url(self, key: str) -> str:
         """Return a URL from which any HTTP client can GET `key`, on S3 or with a SAS token."""
         if self.cloud == "az":
-            token = self._options["azure_storage_sas_key"].removeprefix("?")
-            return f"{build_container_url(self.uri, self._options)}/{quote(key)}?{token}"
+            token = self.options["azure_storage_sas_key"].removeprefix("?")
+            return f"{build_container_url(self.uri, self.options)}/{quote(key)}?{token}"
         return self._sign_path(*self.locate_key(key))
 
     def sign_query(self, query: str) -> str:
         """Return a URL that sends `query` to an S3 bucket, or an unsigned one for Google Cloud."""
         if self.cloud == "gs":
             return f"{read_gcs_url()}/{get_bucket_name(self.uri)}?{query}"
-        return self._sign_path(self._create_client_at(f"?{query}#"), "ignored")
+        return self._sign_path(self._create_client(**self._build_endpoint(f"?{query}#")), "ignored")
 
-    def authorize_request(self, request: "Request") -> "Request":
-        """Return `request`, with the OAuth token if the bucket needs one."""
+    @contextmanager
+    def open_url(
+        self,
+        url: str,
+        action: Action,
+        key: str,
+        headers: dict[str, str] | None = None,
+        statuses: Container[int] = (200,),
+    ) -> Iterator["BaseHTTPResponse"]:
+        """Send a request about `key` that `obstore` cannot send, or does not check."""
+        from headrace.storage.backends import http_client, request_chain
+
+        uri, headers = f"{self.uri}/{key}", headers or {}
         if needs_oauth_token(self.uri):
-            request.add_unredirected_header("Authorization", self.read_bearer_header())
-        return request
+            headers["Authorization"] = self.read_bearer_header()
+        try:
+            with http_client.translate_errors(uri):
+                chain = request_chain.RequestChain(uri, url, headers)
+                with http_client.send_request(chain, statuses=statuses, action=action) as response:
+                    yield response
+        except StorageError as error:
+            self.record_failure(error)
+            raise
+
+    def record_failure(self, error: StorageError) -> None:
+        if isinstance(error, WrongRegionError) and error.region:
+            self.options = self.options | {"aws_region": error.region}
+            self._has_new_region = True
 
     def read_bearer_header(self) -> str:
         """Return the Authorization header with a new OAuth token, or "" if it is unavailable."""
@@ -232,7 +259,7 @@ class Bucket:
     @contextmanager
     def translate_errors(self, action: Action, key: str) -> Iterator[None]:
         """Raise the errors of a client as `StorageError`s that contain no credentials."""
-        start_s = time.monotonic()
+        start_s, exceptions = time.monotonic(), load_obstore().exceptions
         try:
             yield
         except (ValueError, exceptions.InvalidPathError) as error:
@@ -242,8 +269,20 @@ class Bucket:
             if is_blocked_redirect(error):
                 raise self._build_redirect_error(action, key) from None
             # The key is the user's text and must not be mistaken for part of the response.
-            text = str(error).partition("\n\nDebug source:")[0]
+            text, _, debug_text = str(error).partition("\n\nDebug source:")
             text = re.sub(rf"^[\w ]*?(location|path) {re.escape(key)}", "", text)
+            if _TRANSPORT_PATTERN.search(text) and (
+                match := _CERTIFICATE_PATTERN.search(debug_text)
+            ):
+                reason = describe_invalid_certificate(self.uri, match[1])
+                raise StoreAccessError(f"cannot {action} {self.uri}/{key}: {reason}") from None
+            is_s3_response = self.cloud == "s3" and not _is_token_failure(text)
+            if is_s3_response and may_mean_wrong_region(_find_status(text), text):
+                self._request_region(key)
+                if self._has_new_region:  # Another thread may have learned it since the request.
+                    raise WrongRegionError(
+                        f"cannot {action} {self.uri}/{key}: wrong region"
+                    ) from None
             failure = self._build_error(text, action, f"{self.uri}/{key}")
             if isinstance(failure, ObjectExistsError):
                 self._conflict_time_s = time.monotonic()
@@ -275,6 +314,14 @@ class Bucket:
             error.timeout_s = HOST_OUTAGE_TIMEOUT_S  # The endpoint is not wrong.
         return error
 
+    def _request_region(self, key: str) -> None:
+        """Raise `WrongRegionError` if S3 names a region, which `obstore` would not show."""
+        with (
+            suppress(StoreAccessError),
+            self.open_url(self.sign_query("list-type=2&max-keys=1"), "list", key),
+        ):
+            pass
+
     def _build_redirect_error(self, action: Action, key: str) -> BlockedRedirectError:
         error = BlockedRedirectError(
             f"cannot {action} {self.uri}/{key}: the endpoint redirects to another origin, which "
@@ -305,7 +352,8 @@ class Bucket:
 
     def _sign_path(self, client: Client, path: str) -> str:
         with self.translate_errors("read", path):
-            url = sign(client, "GET", path, SIGNATURE_LIFETIME).partition("#")[0]
+            url: str = load_obstore().sign(client, "GET", path, SIGNATURE_LIFETIME)
+        url = url.partition("#")[0]
         return re.sub(r"[?&]X-Amz-Algorithm=.*", "", url) if self._is_anonymous else url
 
     def _classify_error(self, text: str, action: Action) -> tuple[type[StorageError], str]:
@@ -331,12 +379,28 @@ class Bucket:
         is_configuration = _CONFIGURATION_PATTERN.search(text)
         return StoreAccessError if is_configuration else UnexpectedResponseError, reason
 
-    def _create_client_at(self, suffix: str) -> Client:
-        """Return a client for the bucket's URL plus `suffix`. A final "#" discards any path."""
+    def _build_endpoint(self, suffix: str) -> dict[str, Any]:
+        """Return the options for the bucket's URL plus `suffix`. A final "#" discards any path."""
         bucket_url = self.sign_url("key").partition("?")[0].removesuffix("/key")
-        return self._create_client(
-            aws_endpoint=bucket_url + suffix, aws_virtual_hosted_style_request="true"
-        )
+        return {"aws_endpoint": bucket_url + suffix, "aws_virtual_hosted_style_request": "true"}
+
+    def _get_client(self, **settings: Any) -> Client:
+        return self._get_cached_client(os.getpid(), self.options.get("aws_region"), **settings)
+
+    def _create_client_for(self, process_id: int, region: str | None, **settings: Any) -> Client:
+        return self._create_client(**settings)
+
+    def _build_client_options(
+        self, idle_connection_count: int, response_timeout_s: float | None, allow_http: bool
+    ) -> dict[str, Any]:
+        return {
+            "allow_http": allow_http,
+            "connect_timeout": "5s",
+            "pool_max_idle_per_host": str(idle_connection_count),
+            "read_timeout": timedelta(seconds=response_timeout_s or _RESPONSE_TIMEOUT_S),
+            # The total timeout includes the body, whose size is unbounded.
+            "timeout": "7d",
+        } | ({"root_certificate": self._ca_bundle} if self._ca_bundle else {})
 
     def _create_client(
         self,
@@ -344,18 +408,24 @@ class Bucket:
         retry_count: int = 0,
         response_timeout_s: float | None = None,
         retry_timeout_s: float = 2.0,
-        **overrides: str,
+        **overrides: Any,
     ) -> Client:
-        options: dict[str, Any] = self._options | overrides
+        options: dict[str, Any] = self.options | overrides
+        if self._is_anonymous:
+            # Only signing reveals the URL of an object, and signing needs some credentials.
+            options |= dict.fromkeys(["aws_access_key_id", "aws_secret_access_key"], "none")
         allow_http = options.pop("allow_http", None) is not None
-        client_options = _build_client_options(
-            idle_connection_count, response_timeout_s, allow_http=allow_http
+        client_options = self._build_client_options(
+            idle_connection_count, response_timeout_s, allow_http
         )
-        client_options |= build_proxy_options(self._options)
+        client_options |= build_proxy_options(self.options)
         if self.cloud == "gs":
             # Otherwise the service decompresses a gzip object, and omits its length.
             client_options["default_headers"] = {"Accept-Encoding": "gzip"}
-        client_type: Any = {"s3": S3Store, "gs": GCSStore, "az": AzureStore}[self.cloud]
+        stores = (obstore := load_obstore()).store
+        client_type = {"s3": stores.S3Store, "gs": stores.GCSStore, "az": stores.AzureStore}[
+            self.cloud
+        ]
         try:
             # A hidden retry of put-if-absent would report its own write as a conflict.
             client: Client = client_type(
@@ -368,7 +438,7 @@ class Bucket:
                 },
                 **options,
             )
-        except (exceptions.BaseError, ValueError) as error:
+        except (obstore.exceptions.BaseError, ValueError) as error:
             reason = _summarize_error(str(error))
             raise StoreAccessError(f"invalid configuration for {self.uri}: {reason}") from None
         return client
@@ -383,28 +453,17 @@ def locate_object(uri: str) -> tuple[Bucket, str]:
     """Return the bucket of `uri`, with clients for the current environment, and the key in it."""
     bucket_uri, key = split_bucket_uri(uri)
     options = read_cloud_options(bucket_uri)
-    return _create_bucket(bucket_uri, tuple(options.items())), key
+    return _create_bucket(bucket_uri, tuple(options.items()), read_ca_bundle(uri)), key
 
 
 @lru_cache(maxsize=64)
-def _create_bucket(uri: str, options: tuple[tuple[str, str], ...]) -> Bucket:
-    return Bucket(uri, dict(options))
-
-
-def _build_client_options(
-    idle_connection_count: int, response_timeout_s: float | None, *, allow_http: bool
-) -> Any:
-    return {
-        "allow_http": allow_http,
-        "connect_timeout": "5s",
-        "pool_max_idle_per_host": str(idle_connection_count),
-        "read_timeout": timedelta(seconds=response_timeout_s or _RESPONSE_TIMEOUT_S),
-        # The total timeout includes the body, whose size is unbounded.
-        "timeout": "7d",
-    }
+def _create_bucket(uri: str, options: tuple[tuple[str, str], ...], ca_bundle: str) -> Bucket:
+    return Bucket(uri, dict(options), ca_bundle)
 
 
 def _find_status(text: str) -> int:
+    if "redirect without LOCATION" in text:
+        return 301
     return int(match[1]) if (match := _STATUS_PATTERN.search(text)) else 0
 
 

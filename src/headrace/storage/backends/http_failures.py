@@ -1,4 +1,4 @@
-"""The classification of HTTP failures, shared by the blocking and the asynchronous client.
+"""The errors and retry limits that the blocking and the asynchronous HTTP client share.
 
 A bucket's outage always ends, but a manifest of URLs may name hosts that are gone for good, and a
 server may answer 500 for one URL for ever. So retries of HTTP requests have limits.
@@ -7,36 +7,33 @@ server may answer 500 for one URL for ever. So retries of HTTP requests have lim
 import math
 import re
 import socket
-import string
+import ssl
 import time
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from email.message import Message
 from email.utils import mktime_tz, parsedate_tz
 from functools import lru_cache
 from typing import TypeVar
-from urllib.parse import quote, urljoin, urlsplit
+from urllib.parse import urlsplit
 
 from headrace.errors import StorageError
+from headrace.storage.backends.certificates import describe_invalid_certificate
 from headrace.storage.failures import (
     CredentialsUnavailableError,
-    ObjectNotFoundError,
     StoreAccessError,
     StoreUnavailableError,
-    is_transient_status,
 )
-from headrace.storage.uri import redact_text, redact_uri
+from headrace.storage.uri import is_object_store, redact_text, redact_uri
 
 HOST_OUTAGE_TIMEOUT_S = 15 * 60.0
 UNRESOLVED_HOST_TIMEOUT_S = 5.0
 URL_FAILURE_TIMEOUT_S = 30.0
 URL_FAILURE_LIMIT = 5
 SOCKET_TIMEOUT_S = 30.0
-MAX_REDIRECT_COUNT = 10
 
 E = TypeVar("E", bound=Exception)
-Headers = Mapping[str, str] | Message
+Headers = Mapping[str, str]
 
 
 class HostUnavailableError(StoreUnavailableError):
@@ -57,23 +54,6 @@ def extend_socket_timeout(timeout_s: float, error: StoreUnavailableError) -> flo
     return min(2 * timeout_s, HOST_OUTAGE_TIMEOUT_S) if is_late else timeout_s
 
 
-def resolve_redirect(url: str, status: int, location: bytes) -> str | None:
-    """Return the target if the response is a redirect. Only the same origin gets the userinfo."""
-    if status not in (301, 302, 303, 307, 308) or not location:
-        return None
-    # Servers send raw spaces and bytes above 127, which a request line cannot hold.
-    source, target = urlsplit(url), urlsplit(urljoin(url, quote(location, string.punctuation)))
-    if target.scheme not in ("http", "https"):
-        raise build_read_error(StorageError, url, "invalid URL or redirect")
-    is_upgrade = (source.scheme, target.scheme, source.port) == ("http", "https", None)
-    is_same_origin = (source.hostname, source.port) == (target.hostname, target.port) and (
-        source.scheme == target.scheme or is_upgrade
-    )
-    if is_same_origin and "@" not in target.netloc:
-        target = target._replace(netloc=source.netloc)
-    return target.geturl()
-
-
 def build_read_error(error_type: type[E], url: str, reason: str) -> E:
     """Return an error whose message has neither the query nor the userinfo of `url`."""
     if query := url.partition("?")[2]:
@@ -81,23 +61,6 @@ def build_read_error(error_type: type[E], url: str, reason: str) -> E:
     if "@" in url and "@" not in redact_uri(url) and "@" not in url.split("/")[2]:
         reason = "invalid URL; percent-encode its password"  # A parser's message would quote it.
     return error_type(f"cannot read {redact_uri(url)}: {redact_text(reason)}")
-
-
-def translate_status(status: int, url: str) -> StorageError:
-    """Return the error for a response that does not carry the object."""
-    error_type = StorageError
-    if status in (404, 410):
-        error_type = ObjectNotFoundError
-    elif status == 407:
-        error_type = StoreAccessError
-    elif status in (429, 502, 503, 504):
-        error_type = HostUnavailableError
-    elif is_transient_status(status) or status == 202:  # With 202, the object is not ready yet.
-        error_type = StoreUnavailableError
-    error = build_read_error(error_type, url, f"HTTP {status}")
-    if isinstance(error, StoreUnavailableError):
-        error.status = status
-    return error
 
 
 def apply_retry_after(error: StorageError, headers: Headers) -> StorageError:
@@ -139,9 +102,16 @@ def translate_transport_error(error: BaseException, url: str) -> StorageError:
     elif isinstance(error, TimeoutError):
         error_type = ResponseTimeoutError
     elif isinstance(error, ValueError) or getattr(error, "reason", None) == "WRONG_VERSION_NUMBER":
-        # An invalid URL, an invalid certificate or a peer that does not speak TLS.
-        error_type = StorageError
-    return build_read_error(error_type, url, str(error) or type(error).__name__)
+        # An invalid URL, an invalid certificate or a peer that does not speak TLS. In a bucket,
+        # that affects every object.
+        error_type = StoreAccessError if is_object_store(url) else StorageError
+    reason = str(error) or type(error).__name__
+    if isinstance(error, ssl.SSLCertVerificationError):
+        reason = describe_invalid_certificate(url, error.verify_message)
+    result = build_read_error(error_type, url, reason)
+    if isinstance(result, StoreUnavailableError):
+        result.is_refused = isinstance(error, ConnectionRefusedError)
+    return result
 
 
 @dataclass

@@ -97,7 +97,7 @@ class LocalStore:
             _sync_path(target.parent)
 
     def open_reader(self, path: str) -> BinaryIO:
-        return open_version(retry_while_unavailable(lambda: _LocalVersion(str(self._root / path))))
+        return open_version(retry_while_unavailable(lambda: LocalVersion(str(self._root / path))))
 
     def open_writer(self, path: str, scratch_directory: Path) -> ObjectWriter:
         target = self._root / path
@@ -193,14 +193,15 @@ class _LocalWriter:
             self.local_path.unlink()
 
 
-class _LocalVersion:
+class LocalVersion:
     can_prefetch = False
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, status: os.stat_result | None = None) -> None:
         self.uri = path
-        self._descriptor: int | None
-        with _translate_errors(path):
-            self._descriptor, status = open_regular_file(path)
+        self._descriptor: int | None = None
+        if status is None:
+            with _translate_errors(path):
+                self._descriptor, status = open_regular_file(path)
         self.size_bytes = status.st_size
         self._etag = _build_etag(status)
         # The pickle names stored parts. This tells it from that of a replacement by `cp -p`.

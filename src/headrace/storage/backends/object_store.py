@@ -10,33 +10,33 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
 
-from obstore import open_writer
-from obstore.exceptions import InvalidPathError
-
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket import is_regular_key, locate_object
 from headrace.storage.backends.cloud_options import needs_oauth_token
 from headrace.storage.backends.local import translate_os_error
+from headrace.storage.backends.obstore_module import load_obstore
 from headrace.storage.backends.redirects import BlockedRedirectError
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
     ObjectNotFoundError,
+    StoreAccessError,
     StoreUnavailableError,
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo, ObjectWriter
 from headrace.storage.listing_order import ListingOrder, resume_listing
-from headrace.storage.reader import open_version
+from headrace.storage.reader import ObjectVersion, open_version
+from headrace.storage.threads import SmallStackPool
 from headrace.units import MIB
 
 if TYPE_CHECKING:
-    from http.client import HTTPResponse
-
     from obstore import GetOptions, GetResult, ObjectMeta, WritableFile
+    from urllib3 import BaseHTTPResponse
 
 _PART_BYTES = 5 * MIB
 _MAXIMUM_PART_COUNT = 10_000
 _CONCURRENT_PART_COUNT = 3
+_CONCURRENT_DELETION_COUNT = 16
 # The limit of CopyObject in S3.
 _MAXIMUM_COPY_BYTES = 5 * 10**9
 
@@ -85,7 +85,7 @@ class ObjectStore:
         if info.etag or self._bucket.cloud != "s3":
             return info
         with self._open_signed_url(key) as response:
-            size_bytes = info.size_bytes if response.length is None else response.length
+            size_bytes = int(response.headers.get("Content-Length", info.size_bytes))
             return info._replace(size_bytes=size_bytes, etag=response.headers.get("ETag", ""))
 
     def list_objects(
@@ -144,6 +144,13 @@ class ObjectStore:
             for key in keys:
                 with suppress(ObjectNotFoundError):
                     bucket.access_object("delete", key, partial(client.delete, key))
+        except StoreAccessError:
+            if bucket.cloud != "az":
+                raise
+            from headrace.storage.backends.azure_requests import delete_blob
+
+            with SmallStackPool(_CONCURRENT_DELETION_COUNT) as pool:
+                list(pool.map(partial(delete_blob, bucket), keys))
 
     def move(self, path: str, new_path: str) -> None:
         bucket, new_key = self._bucket, self._build_writable_key(new_path)
@@ -176,14 +183,12 @@ class ObjectStore:
     def _request_object(self, key: str) -> GetResult:
         return self._bucket.access_object("read", key, partial(self._bucket.request_object, key))
 
-    def _open_signed_url(self, key: str) -> AbstractContextManager[HTTPResponse]:
+    def _open_signed_url(self, key: str) -> AbstractContextManager[BaseHTTPResponse]:
         """Request `key` again after a response without an ETag, which may be a gateway's page.
 
         `obstore` accepts any status of 2xx. From the other clouds it requires an ETag.
         """
-        from headrace.storage.backends.s3_requests import open_signed_url
-
-        return open_signed_url(self._bucket.sign_url(key), "read", f"{self._bucket.uri}/{key}")
+        return self._bucket.open_url(self._bucket.sign_url(key), "read", key)
 
     def _list_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
         """Yield at least the keys above `offset`. Only a service that sorts can skip the others."""
@@ -201,11 +206,11 @@ class ObjectStore:
         yield from self._request_keys(directory, offset)
 
     def _request_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
-        order = ListingOrder()
+        order, path_error_type = ListingOrder(), load_obstore().exceptions.InvalidPathError
         with self._bucket.translate_errors("list", directory):
             try:
                 if not (is_regular_key(directory) and is_regular_key(offset)):
-                    raise InvalidPathError("the prefix has an empty segment or a control character")
+                    raise path_error_type("the prefix has an empty segment or a control character")
                 pages = self._bucket.retrying_client.list(
                     directory or None, offset=offset or None, chunk_size=1000
                 )
@@ -214,11 +219,11 @@ class ObjectStore:
                         order.add_path(metadata["path"])
                         yield _build_info(metadata["path"], metadata)
                 return
-            except InvalidPathError as error:
+            except path_error_type as error:
                 if needs_oauth_token(self._bucket.uri) and not self._bucket.read_bearer_header():
                     reason = str(error).partition("\n")[0]
                     raise ValueError(f"{reason}; rename that object") from None
-        from headrace.storage.backends.azure_listing import list_azure_keys
+        from headrace.storage.backends.azure_requests import list_azure_keys
         from headrace.storage.backends.s3_listing import list_all_keys
 
         list_keys = list_azure_keys if self._bucket.cloud == "az" else list_all_keys
@@ -249,7 +254,7 @@ class _ObjectWriter:
     def upload_prefix(self) -> None:
         bucket, key = locate_object(self.uri)
         with bucket.translate_errors("write", key), self.local_path.open("r+b") as file:
-            self.stream = self.stream or open_writer(
+            self.stream = self.stream or load_obstore().open_writer(
                 bucket.select_multipart_client(key), key, buffer_size=_PART_BYTES, max_concurrency=1
             )
             file.seek(self.streamed_bytes)
@@ -307,6 +312,11 @@ class _ObjectVersion:
 
     def close(self) -> None:
         """Connections belong to the bucket's pool."""
+
+
+def build_version(uri: str, size_bytes: int, etag: str | None) -> ObjectVersion | None:
+    """Return the version that a response for `uri` describes, if it has an ETag."""
+    return _ObjectVersion(uri, size_bytes, etag) if etag else None
 
 
 def _build_info(path: str, metadata: ObjectMeta) -> ObjectInfo:

@@ -7,6 +7,8 @@ Azure SAS token in `Referer`. A proxy that refuses all other origins makes them 
 import os
 import re
 
+from headrace.storage.backends.certificates import read_ca_bundle
+from headrace.storage.backends.origins import find_proxy_url, parse_origin
 from headrace.storage.failures import UnexpectedResponseError
 
 # The clouds' own services, which are as trusted as the default endpoints.
@@ -50,6 +52,19 @@ def build_proxy_options(options: dict[str, str]) -> dict[str, str]:
     proxy_url = register_urls(urls, "AWS" if "aws_endpoint" in options else "AZURE")
     # No host is under the domain "invalid". The option overrides AWS_PROXY_EXCLUDES.
     return {"proxy_url": proxy_url, "proxy_excludes": "excluded.invalid"}
+
+
+def build_foreign_options(uri: str, options: dict[str, str]) -> dict[str, str]:
+    """Return `options` for `deltalake` and Lance, which add authorities only beside a proxy."""
+    options = options | build_proxy_options(options)
+    if not (ca_bundle := read_ca_bundle(uri)):
+        return options
+    default_url = f"https://s3.{options['aws_region']}.amazonaws.com"
+    origin = parse_origin(options.get("aws_endpoint", default_url))
+    proxy = {"proxy_url": find_proxy_url(origin, "AWS") if origin else ""}
+    if not proxy["proxy_url"]:
+        proxy = {"proxy_url": "http://unused.invalid", "proxy_excludes": "*,0.0.0.0/0,::/0"}
+    return {**proxy, **options, "proxy_ca_certificate": ca_bundle}
 
 
 def is_blocked_redirect(error: BaseException) -> bool:

@@ -6,12 +6,10 @@ It ends every prefix with "/", and discards a whole page for one irregular key.
 from collections.abc import Iterator
 from datetime import datetime
 from urllib.parse import quote, unquote_plus, urlencode
-from urllib.request import Request
 from xml.etree import ElementTree
 
 from headrace.storage.backends.bucket import Bucket
-from headrace.storage.backends.s3_requests import request_listing
-from headrace.storage.failures import UnexpectedResponseError
+from headrace.storage.failures import StoreUnavailableError, UnexpectedResponseError
 from headrace.storage.interface import ObjectInfo
 
 Query = dict[str, str]
@@ -53,6 +51,20 @@ def _request_page(bucket: Bucket, prefix: str, query: Query) -> ElementTree.Elem
     # XML cannot hold most control characters, so keys are requested in encoded form.
     query = {"list-type": "2", "encoding-type": "url", "prefix": prefix, **query}
     url = bucket.sign_query(urlencode(query, quote_via=quote))
-    return request_listing(
-        bucket.authorize_request(Request(url)), f"{bucket.uri}/{prefix}", "ListBucket"
-    )
+    return request_listing(bucket, prefix, "ListBucket", url)
+
+
+def request_listing(
+    bucket: Bucket, prefix: str, root_tag: str, url: str, headers: dict[str, str] | None = None
+) -> ElementTree.Element:
+    """Return one page of the listing of `prefix`. Its tag must start with `root_tag`."""
+    uri = f"{bucket.uri}/{prefix}"
+    with bucket.open_url(url, "list", prefix, headers) as response:
+        body = response.read()
+    try:
+        page = ElementTree.fromstring(body)
+    except ElementTree.ParseError:
+        raise StoreUnavailableError(f"cannot list {uri}: the response is not XML") from None
+    if not page.tag.rpartition("}")[2].startswith(root_tag):
+        raise UnexpectedResponseError(f"cannot list {uri}: the response is not a listing")
+    return page

@@ -10,6 +10,7 @@ from concurrent.futures import Executor
 from contextlib import asynccontextmanager
 from typing import NamedTuple
 
+from headrace.storage.reader import ObjectVersion
 from headrace.units import KIB
 
 # At 50 ms of latency, this many threads keep one core busy with small objects.
@@ -24,18 +25,28 @@ class Body(NamedTuple):
     size_bytes: int | None
     chunks: AsyncIterator[bytes]
     is_seekable: bool = True
+    version: ObjectVersion | None = None
 
 
 @asynccontextmanager
-async def open_bucket_body(uri: str, pool: Executor) -> AsyncIterator[Body]:
+async def open_bucket_body(uri: str, pool: Executor, *, needs_content: bool) -> AsyncIterator[Body]:
     """Request `uri`. Failures to read the body are raised as `StorageError` too."""
     from headrace.storage.backends.bucket import locate_object
+    from headrace.storage.backends.object_store import ObjectStore, build_version
 
+    if not needs_content:
+        info = await asyncio.wrap_future(pool.submit(ObjectStore(uri).stat, ""))
+        version = build_version(uri, info.size_bytes, info.etag)
+        yield Body(info.size_bytes, _read_chunks(iter(()), 0, pool), version=version)
+        return
     bucket, key = locate_object(uri)
     with bucket.translate_errors("read", key):
         response = await asyncio.wrap_future(pool.submit(bucket.request_object, key))
         size_bytes = response.meta["size"]
-        yield Body(size_bytes, _read_chunks(response.stream(_CHUNK_BYTES), size_bytes, pool))
+        chunks = _read_chunks(response.stream(_CHUNK_BYTES), size_bytes, pool)
+        yield Body(
+            size_bytes, chunks, version=build_version(uri, size_bytes, response.meta["e_tag"])
+        )
 
 
 async def _read_chunks(

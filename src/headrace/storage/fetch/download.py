@@ -2,54 +2,59 @@
 
 import asyncio
 import math
+import re
 import time
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from functools import cached_property
-from urllib.request import getproxies
+from typing import TYPE_CHECKING
 
 import aiohttp
 from aiohttp.http import HttpProcessingError
 from yarl import URL
 
 from headrace.errors import StorageError
-from headrace.storage.backends.bucket_failures import classify_response, find_error_code
+from headrace.storage.backends.certificates import get_tls_context
 from headrace.storage.backends.http_encodings import decode_chunks
 from headrace.storage.backends.http_failures import (
-    MAX_REDIRECT_COUNT,
     SOCKET_TIMEOUT_S,
     HostUnavailableError,
-    apply_retry_after,
     build_read_error,
     extend_socket_timeout,
     get_content_encoding,
-    resolve_redirect,
-    translate_status,
     translate_transport_error,
 )
-from headrace.storage.failures import (
-    CredentialsUnavailableError,
-    StoreAccessError,
-    StoreUnavailableError,
+from headrace.storage.backends.request_chain import RequestChain
+from headrace.storage.backends.responses import (
+    ERROR_BODY_BYTES,
+    WrongRegionError,
+    build_response_error,
+    needs_error_body,
 )
+from headrace.storage.failures import StoreUnavailableError
 from headrace.storage.fetch.bucket_body import THREAD_COUNT, Body, open_bucket_body
 from headrace.storage.fetch.deadline import suspend_timeout
-from headrace.storage.fetch.deferred import DeferralLimits
+from headrace.storage.fetch.deferred import DeferralLimits, DeferredObject
 from headrace.storage.fetch.queue import ByteBudget, FetchedObject, FetchRequest
 from headrace.storage.fetch.window import RequestWindow
+from headrace.storage.reader import ObjectVersion
 from headrace.storage.threads import SmallStackPool
-from headrace.storage.uri import encode_url, get_cloud, is_object_store
+from headrace.storage.uri import get_cloud, is_object_store, split_bucket_uri
 from headrace.units import KIB, MIB
+
+if TYPE_CHECKING:
+    from headrace.storage.backends.bucket import Bucket
 
 _CONNECT_TIMEOUT_S = 10.0
 # The pool reuses its oldest connection, so it keeps one open for each request in this interval.
 _KEEPALIVE_TIMEOUT_S = 2.0
 _READ_BUFFER_BYTES = 16 * KIB
-_ERROR_BODY_BYTES = 4 * KIB
 # The limit of `http.client`, and so of `fetch(mode="file")`.
 _MAX_HEADER_LINE_BYTES = 64 * KIB
 _INITIAL_CHUNKED_BYTES = 256 * KIB
 _MAXIMUM_CHUNKED_BYTES = 128 * MIB
+# The object exists. An empty one has no range, and a server may refuse all ranges.
+_RANGE_STATUSES = (200, 206, 416, 501)
 _CLIENT_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError)
 
 
@@ -61,6 +66,7 @@ class Downloader:
         self._budget = budget
         self._window = window
         self._pool = SmallStackPool(THREAD_COUNT, "fetch-bucket")
+        self._buckets: dict[str, Bucket] = {}
 
     async def download_object(
         self, request: FetchRequest, timeout: asyncio.Timeout
@@ -78,7 +84,8 @@ class Downloader:
                 # Servers drop responses that stall under backpressure. That is not a failure of
                 # the URL, and keeping the reservation prevents a second stall.
                 if not request.has_waited:
-                    self._record_latency(request, math.inf)
+                    if not isinstance(error, WrongRegionError):
+                        self._record_latency(request, math.inf)
                     raise
 
     async def probe_object(self, uri: str) -> StorageError | None:
@@ -100,25 +107,25 @@ class Downloader:
             connector=aiohttp.TCPConnector(
                 limit=0, keepalive_timeout=_KEEPALIVE_TIMEOUT_S, resolver=aiohttp.ThreadedResolver()
             ),
-            headers={"Accept-Encoding": "identity", "User-Agent": "headrace"},
             auto_decompress=False,
             cookie_jar=aiohttp.DummyCookieJar(),
             read_bufsize=_READ_BUFFER_BYTES,
             max_line_size=_MAX_HEADER_LINE_BYTES,
             max_field_size=_MAX_HEADER_LINE_BYTES,
-            # `trust_env` costs a handoff to a thread per request.
-            trust_env=bool(getproxies().keys() & {"http", "https"}),
         )
 
     async def _send_request(self, request: FetchRequest, timeout: asyncio.Timeout) -> FetchedObject:
         start_s = time.monotonic()
         body = self._open_body(request.uri, request.socket_timeout_s or SOCKET_TIMEOUT_S)
-        async with body as (size_bytes, chunks, is_seekable):
+        async with body as (size_bytes, chunks, is_seekable, version):
             self._record_latency(request, time.monotonic() - start_s)
+            if self._limits.opens_files:
+                self._window.record_size(0)
+                return DeferredObject(request.uri, True, version)
             if size_bytes is None:
                 content = await self._read_unsized_body(request, chunks, timeout)
             elif deferred := self._limits.defer_object(
-                request.uri, size_bytes, is_seekable=is_seekable
+                request.uri, size_bytes, is_seekable=is_seekable, version=version
             ):
                 return deferred
             else:
@@ -129,33 +136,50 @@ class Downloader:
 
     def _open_body(self, uri: str, socket_timeout_s: float) -> AbstractAsyncContextManager[Body]:
         if get_cloud(uri) in ("gs", "az"):
-            return open_bucket_body(uri, self._pool)
+            return open_bucket_body(uri, self._pool, needs_content=not self._limits.opens_files)
         return self._open_http_body(uri, socket_timeout_s)
 
     @asynccontextmanager
     async def _open_http_body(self, uri: str, socket_timeout_s: float) -> AsyncIterator[Body]:
-        is_s3 = get_cloud(uri) == "s3"
+        bucket, key = self._locate_object(uri) if is_object_store(uri) else (None, "")
         timeout = aiohttp.ClientTimeout(sock_connect=_CONNECT_TIMEOUT_S, sock_read=socket_timeout_s)
         try:
-            url = _sign_s3_uri(uri) if is_s3 else encode_url(uri)
-            for _ in range(MAX_REDIRECT_COUNT):
+            headers = {"Range": "bytes=0-0"} if self._limits.opens_files else None
+            chain = RequestChain(uri, bucket.sign_url(key) if bucket else uri, headers)
+            while True:
                 async with self._session.get(
-                    URL(url, encoded=True), allow_redirects=False, timeout=timeout
+                    URL(chain.url, encoded=True),
+                    headers=chain.headers,
+                    proxy=chain.find_proxy_url(),
+                    ssl=get_tls_context(uri) if chain.origin.startswith("https") else True,
+                    allow_redirects=False,
+                    timeout=timeout,
                 ) as response:
+                    if headers and response.status in _RANGE_STATUSES:
+                        yield await _describe_range(uri, response)
+                        return
                     if response.status == 200:
                         yield _describe_body(uri, response)
                         return
                     location = response.headers.get("Location", "").encode(errors="surrogateescape")
-                    if not (next_url := resolve_redirect(url, response.status, location)):
-                        raise apply_retry_after(await _read_error(uri, response), response.headers)
-                    url = next_url
-            failure = build_read_error(StorageError, uri, "invalid URL or redirect")
+                    cookies = response.headers.getall("Set-Cookie", [])
+                    if not chain.follow_redirect(response.status, location, cookies):
+                        failure = await _read_error(uri, response)
+                        break
         except _CLIENT_ERRORS as error:
             failure = _translate_client_error(error, uri)
-        if is_s3 and not isinstance(failure, StoreUnavailableError):
-            # An invalid endpoint or certificate affects every object.
-            raise StoreAccessError(str(failure))
+        if bucket:
+            bucket.record_failure(failure)
         raise failure
+
+    def _locate_object(self, uri: str) -> "tuple[Bucket, str]":
+        """Read the environment only once per bucket, since that takes a tenth of a small fetch."""
+        bucket_uri, key = split_bucket_uri(uri)
+        if bucket_uri not in self._buckets:
+            from headrace.storage.backends.bucket import locate_object
+
+            self._buckets[bucket_uri] = locate_object(uri)[0]
+        return self._buckets[bucket_uri], key
 
     def _record_latency(self, request: FetchRequest, latency_s: float) -> None:
         # HTTP URLs may name many hosts, of which a slow one must not throttle the others.
@@ -199,13 +223,6 @@ class _ReservationExceededError(Exception):
     """A chunked body must restart with `size_hint_bytes`: waiting for more could deadlock."""
 
 
-def _sign_s3_uri(uri: str) -> str:
-    from headrace.storage.backends.bucket import locate_object
-
-    bucket, key = locate_object(uri)
-    return bucket.sign_url(key)
-
-
 def _describe_body(uri: str, response: aiohttp.ClientResponse) -> Body:
     is_chunked = response.headers.get("Transfer-Encoding", "").lower() == "chunked"
     if not is_chunked and response.content_length is None:
@@ -215,8 +232,33 @@ def _describe_body(uri: str, response: aiohttp.ClientResponse) -> Body:
     # In a bucket the header is metadata, and the object is the bytes that were stored.
     if not is_object_store(uri) and (encoding := get_content_encoding(response.headers)):
         return Body(None, decode_chunks(chunks, encoding, uri))
-    is_seekable = is_object_store(uri) or response.headers.get("Accept-Ranges") == "bytes"
-    return Body(None if is_chunked else response.content_length, chunks, is_seekable)
+    size_bytes = None if is_chunked else response.content_length
+    if size_bytes is None or not is_object_store(uri):
+        return Body(size_bytes, chunks, response.headers.get("Accept-Ranges") == "bytes")
+    from headrace.storage.backends.object_store import build_version
+
+    return Body(
+        size_bytes, chunks, version=build_version(uri, size_bytes, response.headers.get("ETag"))
+    )
+
+
+async def _describe_range(uri: str, response: aiohttp.ClientResponse) -> Body:
+    """Return the version only if the server has ranges. Otherwise the receiver opens `uri`."""
+    from headrace.storage.backends.http import parse_info
+    from headrace.storage.backends.http_versions import HttpVersion
+
+    version: ObjectVersion | None = None
+    is_range = re.fullmatch(r"bytes 0-0/[1-9][0-9]*", response.headers.get("Content-Range", ""))
+    if response.status == 206 and is_range and not get_content_encoding(response.headers):
+        await response.content.read(1)  # The connection can then be reused.
+        info = parse_info(response, uri)
+        if is_object_store(uri):
+            from headrace.storage.backends.object_store import build_version
+
+            version = build_version(uri, info.size_bytes, info.etag)
+        else:
+            version = HttpVersion(uri, info)
+    return Body(None, response.content.iter_any(), version=version)
 
 
 async def _read_sized_body(uri: str, chunks: AsyncIterator[bytes], size_bytes: int) -> bytearray:
@@ -232,30 +274,20 @@ async def _read_sized_body(uri: str, chunks: AsyncIterator[bytes], size_bytes: i
 
 
 async def _read_error(uri: str, response: aiohttp.ClientResponse) -> StorageError:
-    if not is_object_store(uri) and "xml" not in response.content_type:
-        return translate_status(response.status, uri)
     try:
-        content = await response.content.readexactly(_ERROR_BODY_BYTES)
+        has_body = needs_error_body(uri, response.headers)
+        content = await response.content.readexactly(ERROR_BODY_BYTES if has_body else 0)
     except asyncio.IncompleteReadError as error:
         content = error.partial
     body = content.decode(errors="replace")
-    error_type, reason = classify_response(response.status, body, "read")
-    if is_object_store(uri):
-        failure = error_type(f"cannot read {uri}: {reason}")
-        if isinstance(failure, StoreUnavailableError):
-            failure.status, failure.has_error_code = response.status, bool(find_error_code(body))
-        return failure
-    # A presigned URL has credentials of its own, but shares the key service with other URLs.
-    if error_type is CredentialsUnavailableError:
-        return build_read_error(error_type, uri, reason)
-    return translate_status(response.status, uri)
+    return build_response_error(uri, response.status, response.headers, body)
 
 
 def _translate_client_error(error: Exception, uri: str) -> StorageError:
     # The messages of several aiohttp errors quote the URL or the body, so they are replaced.
     match error:
         case aiohttp.InvalidURL() | aiohttp.NonHttpUrlClientError():
-            return build_read_error(StorageError, uri, "invalid URL or redirect")
+            return translate_transport_error(ValueError("invalid URL or redirect"), uri)
         case aiohttp.ClientResponseError() | aiohttp.ClientPayloadError() | HttpProcessingError():
             reason = "the response is malformed or does not have its announced length"
             return build_read_error(StoreUnavailableError, uri, reason)

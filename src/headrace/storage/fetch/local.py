@@ -11,7 +11,7 @@ from collections import deque
 from concurrent.futures import CancelledError
 
 from headrace.errors import StorageError
-from headrace.storage.backends.local import open_regular_file, translate_os_error
+from headrace.storage.backends.local import LocalVersion, open_regular_file, translate_os_error
 from headrace.storage.failures import (
     ObjectNotFoundError,
     StoreUnavailableError,
@@ -123,6 +123,8 @@ class LocalFetcher:
             try:
                 self._mounts.record_read(request.uri, status.st_dev)
                 deferred = self._limits.defer_object(request.uri, status.st_size, is_seekable=True)
+                if deferred and deferred.is_file:
+                    return deferred._replace(version=LocalVersion(request.uri, status))
                 if deferred:
                     return deferred
                 if can_wait:

@@ -63,7 +63,7 @@ from headrace.table.schema.table_schema import (
 
 if TYPE_CHECKING:
     from headrace.digests import Digests
-    from headrace.table.commit.manifest_join import ManifestBatch
+    from headrace.table.index.manifest_batches import ManifestBatch
     from headrace.table.replay.samples import ReplaySample
 
 __all__ = ["Progress", "TableCommitter", "Totals", "check_pipeline"]
@@ -140,9 +140,9 @@ class TableCommitter:
         self._declared_schema = declared_schema
         self._is_reprocessing = on_change == "reprocess"
         self._positions_by_first_epoch: dict[int, BitMap] = {}
-        # The parts of the sorted index that have no input of the manifest. Only a search for such
-        # inputs may skip them.
-        self._unmatched_parts: set[str] = set()
+        # The SSTables of the sorted index that have no input of the manifest. Only a search for
+        # such inputs may skip them.
+        self._unmatched_sstables: set[str] = set()
         # Replay samples only the current revision. So unless it must accept another fingerprint,
         # "keep" starts its revision with the first output, and a job without work starts none.
         self._is_keep_deferred = on_change == "keep" and self._has_current_fingerprint()
@@ -197,10 +197,20 @@ class TableCommitter:
         return self._summary.table_totals.row_count > 0
 
     @property
+    def has_finished(self) -> bool:
+        """Whether this run has made its final commit."""
+        return self._summary.final_epoch == self.epoch
+
+    @property
     def generation(self) -> str:
         """Files of another generation may have been deleted, or committed and then replaced."""
         table_id = self._table.log.get_metadata().id
         return f"{table_id}/{self._summary.final_epoch}/{self._summary.audit_count}"
+
+    @property
+    def oldest_revision(self) -> int:
+        """The first revision whose outcomes are current. `invalidate_outcomes` increases it."""
+        return min(self._summary.list_current_revisions())
 
     @property
     def progress(self) -> Progress | None:
@@ -256,9 +266,18 @@ class TableCommitter:
 
         positions = duplicates.flip(0, input_count)
         compare = partial(compare_manifest, self._table, read_manifest, positions)
-        progress, self._unmatched_parts = self._table.retry_on_missing_object(compare)
+        progress, self._unmatched_sstables = self._table.retry_on_missing_object(compare)
         progress.duplicates.update(duplicates)
         return progress
+
+    def find_progress(
+        self, read_manifest: "Callable[[], Iterable[ManifestBatch]]", positions: BitMap
+    ) -> Progress:
+        """Return the outcomes of `positions` in another manifest than the job's."""
+        from headrace.table.commit.manifest_join import compare_manifest
+
+        compare = partial(compare_manifest, self._table, read_manifest, positions)
+        return self._table.retry_on_missing_object(compare)[0] if self.has_outcomes else Progress()
 
     def extend_progress(
         self, read_manifest: "Callable[[], Iterable[ManifestBatch]]", positions: BitMap
@@ -267,8 +286,8 @@ class TableCommitter:
         from headrace.table.commit.manifest_join import compare_manifest
 
         compare = partial(compare_manifest, self._table, read_manifest, positions)
-        progress, unmatched_parts = self._table.retry_on_missing_object(compare)
-        self._unmatched_parts &= unmatched_parts
+        progress, unmatched_sstables = self._table.retry_on_missing_object(compare)
+        self._unmatched_sstables &= unmatched_sstables
         if progress.outputs or progress.errors:
             draft = Draft(Change(job_id=self._job_id, appended_progress=progress.copy()))
             self._table.commit_draft("EXTEND MANIFEST", lambda: draft)
@@ -289,7 +308,7 @@ class TableCommitter:
         if not positions:
             return []
         group = partial(
-            group_replacements, self._table, read_manifest, positions, self._unmatched_parts
+            group_replacements, self._table, read_manifest, positions, self._unmatched_sstables
         )
         groups, self._positions_by_first_epoch = self._table.retry_on_missing_object(group)
         return groups
@@ -365,7 +384,7 @@ class TableCommitter:
 
         table, batches = self._table, select_rows(manifest, positions)
         input_ids = [input_id for ids, _, _ in batches for input_id in ids.to_pylist()]
-        plan_rewrites = partial(table.plan_rewrites, input_ids, None, self._unmatched_parts)
+        plan_rewrites = partial(table.plan_rewrites, input_ids, None, self._unmatched_sstables)
         table.retry_on_missing_object(lambda: table.rewrites.run_tasks(plan_rewrites()))
 
     def commit(
@@ -427,7 +446,7 @@ class TableCommitter:
 
     def finish(self) -> None:
         """Make the final commit unless `commit` has, and wait for overdue checkpoints."""
-        if self._summary.final_epoch != self.epoch:
+        if not self.has_finished:
             self.commit([], [], is_final=True)
         self._table.upkeep.wait_for_checkpoints()
 
@@ -505,7 +524,7 @@ class TableCommitter:
         summary = self._summary
         if (bundles or errors) and summary.manifest_fingerprint != self._manifest_fingerprint:
             raise TableError("initialize_progress must precede the first commit for a manifest")
-        if summary.final_epoch == self.epoch:
+        if self.has_finished:
             raise TableError(f"epoch {self.epoch} has already made its final commit")
         positions, progress = BitMap(), summary.progress
         error_groups = [BitMap([entry.position for entry in errors])]
@@ -548,7 +567,7 @@ class TableCommitter:
         positions_with_rows = None if self._summary.is_progress_outdated else progress.outputs
         removed_ids = _select_input_ids(bundles, errors, positions_with_rows)
         new_schema = schema if affects_all_files else None
-        tasks = table.plan_rewrites(removed_ids, new_schema, self._unmatched_parts)
+        tasks = table.plan_rewrites(removed_ids, new_schema, self._unmatched_sstables)
         if self._stored_schema != old_schema:  # Another program has changed it meanwhile.
             return self._build_draft(schemas, versions, bundles, errors, is_final)
         bundles = [part for bundle in bundles for part in self._split_by_first_epoch(bundle)]
@@ -703,7 +722,11 @@ def _plan_bundle_copies(bundle: Bundle, schema: str | None, epoch: int) -> Itera
     for file, row_counts in zip(bundle.files, bundle.row_counts, strict=True):
         assert bundle.schema and schema
         task = RewriteTask(
-            paths=(file.path,), epoch=epoch, schema=schema, first_epoch=file.first_epoch
+            paths=(file.path,),
+            epoch=epoch,
+            schema=schema,
+            first_epoch=file.first_epoch,
+            is_table_file=False,
         )
         if sum(row_counts) < file.row_count:
             yield replace(task, packed_input_ids=bundle.packed_input_ids, keeps_inputs=True)

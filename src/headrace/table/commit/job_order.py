@@ -5,6 +5,7 @@ skipped, so a search finds the last one without a listing. See journal/job-ticke
 """
 
 import time
+from collections.abc import Sequence
 
 import msgspec
 
@@ -50,8 +51,15 @@ def take_ticket(store: TableStore, job_id: str, *, must_exist: bool = False) -> 
             return number, ticket.first_unfinished < number
 
 
-def wait_for_table(store: TableStore, job_id: str, ticket: int) -> bool:
+def wait_for_table(
+    store: TableStore,
+    job_id: str,
+    ticket: int,
+    other_tickets: Sequence[tuple[TableStore, int]] = (),
+) -> bool:
     """Wait until `check_order` passes, and return whether a lower ticket is unfinished.
+
+    `other_tickets` are those of the job in its other tables, where the later job may wait for it.
 
     Raises:
         JobEndedError: The table holds the job's result.
@@ -60,11 +68,14 @@ def wait_for_table(store: TableStore, job_id: str, ticket: int) -> bool:
     deadline_s = time.monotonic() + BUSY_TIMEOUT_S
     while True:
         writer = _load_writer(store)
-        check_no_result(store, job_id)
+        check_no_result(store, job_id, [item[0] for item in other_tickets])
         try:
             _check_ticket(store, writer, job_id, ticket)
             return _find_first_unfinished(store, writer, ticket - 1) < ticket
         except TableBusyError as error:
+            later_id = _read_job_id(store, writer.ticket) or ""
+            if any(later_id in _list_predecessors(*item) for item in other_tickets):
+                raise FencedError(describe_opposite_tickets(later_id)) from None
             if time.monotonic() >= deadline_s or store.stop.wait(_POLL_INTERVAL_S):
                 raise FencedError(str(error)) from None
 
@@ -97,6 +108,20 @@ def describe_takeover(store: TableStore, writer: Writer) -> str:
         f"a newer job has taken over {store.display_uri}, or inputs were deleted from it "
         f"(its epoch is {writer.epoch}). Submit this job again if its manifest is still current."
     )
+
+
+def describe_opposite_tickets(other_job_id: str) -> str:
+    return (
+        f"job {other_job_id} was submitted at the same time, and precedes this job in one of its "
+        "tables but follows it in another, so each would wait for the other. Submit this job again "
+        "if its manifest is still current."
+    )
+
+
+def _list_predecessors(store: TableStore, number: int) -> list[str | None]:
+    """Return the jobs that may have been unfinished when the ticket `number` was taken."""
+    first_number = ticket.first_unfinished if (ticket := _read_ticket(store, number)) else number
+    return [_read_job_id(store, earlier) for earlier in range(first_number, number)]
 
 
 def _check_ticket(store: TableStore, writer: Writer, job_id: str, number: int) -> None:

@@ -1,8 +1,11 @@
-"""The final status of a job that succeeded or was cancelled, stored in its table.
+"""The final status of a job that succeeded or was cancelled, stored in each of its tables.
 
 With it, no coordinator runs the job again: neither one with an outdated `--state`, nor one that was
 superseded, nor one to which a client submits the job again.
 """
+
+from collections.abc import Sequence
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -16,7 +19,7 @@ from headrace.table.commit.record_chain import RecordChain, load_chain
 from headrace.table.commit.records import EPOCH_TRANSACTION, Outcome
 from headrace.table.delta.delta_log import DeltaLog, load_snapshot
 from headrace.table.delta.layout import PROGRESS_DIRECTORY, build_ticket_path
-from headrace.table.delta.table_store import TableStore
+from headrace.table.delta.table_store import TableStore, run_concurrently
 from headrace.table.repair.missing_files import find_missing_files
 
 
@@ -46,7 +49,9 @@ def write_result(store: TableStore, status: JobStatus, epoch: int) -> bool:
     log.refresh()
     if log.state.version >= 0:
         log.get_metadata()  # It refuses another program's table.
-    status = replace(status, stages=[], recent_errors=[])
+    # An error entry names an input, and must not outlive that input's deletion.
+    tables = {uri: replace(item, recent_errors=[]) for uri, item in status.table_statuses.items()}
+    status = replace(status, stages=[], recent_errors=[], table_statuses=tables)
     data = msgspec.json.encode(_Result(status, log.state.version, log.state.nonce))
     path = _build_path(status.job_id)
     if not store.put_if_absent(path, data) and store.read(path) != data:
@@ -92,13 +97,23 @@ def restore_result(store: TableStore, status: JobStatus) -> None:
         write_result(store, status, 0)
 
 
-def check_no_result(store: TableStore, job_id: str) -> None:
-    """Raise `JobEndedError` if the table holds a result of the job."""
-    if (result := store.read_json(path := _build_path(job_id), _Result)) is None:
-        return
-    if result.status.state != "succeeded" or _is_table_complete(store, result):
-        raise JobEndedError(result.status)
-    store.delete([path])
+def check_no_result(
+    store: TableStore, job_id: str, other_stores: Sequence[TableStore] = ()
+) -> None:
+    """Raise `JobEndedError` if one of the job's tables holds its result.
+
+    A result is written only after the job's last commit to any of them.
+    """
+    path, stores = _build_path(job_id), (store, *other_stores)
+    stored = run_concurrently(partial(item.read_json, path, _Result) for item in stores)
+    results = [(item, result) for item, result in zip(stores, stored, strict=True) if result]
+    if results and all(
+        result.status.state != "succeeded" or _is_table_complete(item, result)
+        for item, result in results
+    ):
+        raise JobEndedError(results[0][1].status)
+    for item, _ in results:
+        item.delete([path])
 
 
 def read_job_totals(store: TableStore, job_id: str) -> tuple[int, int, int] | None:

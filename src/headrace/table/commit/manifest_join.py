@@ -22,12 +22,10 @@ from headrace.table.commit.ownership import OwnedTable
 from headrace.table.commit.records import IndexEntry, Outcome, Progress
 from headrace.table.delta.layout import parse_origin
 from headrace.table.index.lineage import FileLineage
+from headrace.table.index.manifest_batches import ManifestBatch, ManifestReader
 from headrace.table.index.rows import hash_ids
 from headrace.table.index.search import InputStates, SortedIndex
 
-# The position of the first row, and the id and version of each row.
-ManifestBatch = tuple[int, pa.Array, Digests]
-ManifestReader = Callable[[], Iterable[ManifestBatch]]
 Positions = NDArray[np.uint32]
 
 # The coordinator visits every group before each commit.
@@ -48,7 +46,7 @@ class _ManifestRows(NamedTuple):
 def compare_manifest(
     table: OwnedTable, read_manifest: ManifestReader, positions: BitMap
 ) -> tuple[Progress, set[str]]:
-    """Return the progress of `positions`, and the paths of the index parts that have none of them.
+    """Return the progress of `positions`, and the paths of the SSTables that have none of them.
 
     An outcome without a version counts as current, and the manifest's version is staged for it.
     """
@@ -61,7 +59,7 @@ def compare_manifest(
         revisions=chain.summary.list_current_revisions(),
         scratch_directory=table.scratch_directory,
     )
-    progress, unversioned, unmatched_parts = table.search_index(compare)
+    progress, unversioned, unmatched_sstables = table.search_index(compare)
     if unversioned:
         chain.stage_entries(
             IndexEntry(
@@ -80,7 +78,7 @@ def compare_manifest(
     totals = chain.summary.table_totals
     if (missing_count := len(progress.outputs) - totals.committed_count) > 0:
         chain.update_summary(table_totals=totals.add_counts(missing_count, 0, 0))
-    return progress, unmatched_parts
+    return progress, unmatched_sstables
 
 
 def visit_keys(table: OwnedTable, visit: Callable[[Digests], object]) -> None:
@@ -124,7 +122,7 @@ def compare_inputs(
 
 
 def group_replacements(
-    table: OwnedTable, read_manifest: ManifestReader, positions: BitMap, skipped_parts: set[str]
+    table: OwnedTable, read_manifest: ManifestReader, positions: BitMap, skipped_sstables: set[str]
 ) -> tuple[list[ReplacementGroup], dict[int, BitMap]]:
     """Divide those of `positions` that have rows by file, and by the epoch that first wrote them.
 
@@ -133,7 +131,7 @@ def group_replacements(
     files = table.load_live_files()
 
     def locate_inputs(index: SortedIndex) -> list[NDArray[np.uint32]]:
-        index.skip_parts(skipped_parts)
+        index.skip_sstables(skipped_sstables)
         lineage, pairs = FileLineage(index.read_file_rows(), files), []
         for rows, states in _join_rows(index, read_manifest(), positions, table.scratch_directory):
             indexes, file_indexes = lineage.find_live_files(states.file_keys)

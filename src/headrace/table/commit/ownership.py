@@ -74,8 +74,8 @@ from headrace.table.repair.missing_files import (
 from headrace.table.schema.table_schema import ENGINE_COLUMNS, get_declaration
 
 if TYPE_CHECKING:
-    from headrace.table.commit.manifest_join import ManifestBatch
     from headrace.table.delta.live_files import LiveFiles
+    from headrace.table.index.manifest_batches import ManifestBatch
     from headrace.table.index.search import SortedIndex
 
 logger = logging.getLogger(__name__)
@@ -208,18 +208,19 @@ class OwnedTable:
         self,
         removed_ids: list[str],
         new_schema: str | None = None,
-        skipped_parts: Set[str] = frozenset(),
+        skipped_sstables: Set[str] = frozenset(),
     ) -> list[RewriteTask]:
         """Return a task for each file with rows of `removed_ids`, or all for a `new_schema`.
 
-        `skipped_parts` are paths of parts of the sorted index that have none of `removed_ids`.
+        `skipped_sstables` are paths of SSTables of the sorted index that have none of
+        `removed_ids`.
         """
         if not (removed_ids or new_schema):
             return []
         from headrace.table.index.lineage import FileLineage
 
         def group_ids(index: "SortedIndex") -> dict[str, dict[str, int]]:
-            index.skip_parts(skipped_parts)
+            index.skip_sstables(skipped_sstables)
             lineage = FileLineage(index.read_file_rows(), files)
             return lineage.group_ids(removed_ids, index.find_ids(removed_ids))
 

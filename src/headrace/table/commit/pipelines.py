@@ -9,11 +9,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.errors import TableError
-from headrace.protocol.fingerprint_parts import (
+from headrace.protocol.fingerprint_components import (
     ORDER_PREFIX,
     STATE_PREFIX,
     get_variable_name,
-    list_changed_parts,
+    list_changed_components,
 )
 from headrace.protocol.messages.job import JobSpec, OnChange
 from headrace.protocol.messages.observation import Observation, ObservationKey
@@ -44,15 +44,20 @@ class PipelineFingerprint(Struct, frozen=True):
 
     @classmethod
     def from_job(cls, spec: JobSpec) -> Self:
+        """`spec` has one table."""
         names = [stage.name for stage in spec.stages]
         digests = [stage.fingerprint for stage in spec.stages]
         legacy_digests = [stage.legacy_digests for stage in spec.stages]
-        return cls(names, spec.version, digests, legacy_digests=legacy_digests)
+        return cls(names, spec.tables[0].version, digests, legacy_digests=legacy_digests)
 
     @property
     def has_state_digests(self) -> bool:
         """False for the fingerprint of an earlier release, or of only built-in stages."""
-        return any(part.startswith(STATE_PREFIX) for parts in self.digests or () for part in parts)
+        return any(
+            component.startswith(STATE_PREFIX)
+            for components in self.digests or ()
+            for component in components
+        )
 
     def remove_legacy_digests(self) -> Self:
         return replace(self, legacy_digests=[])
@@ -68,12 +73,14 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
     # The digests of a job that was submitted under format version 1 are empty.
     elif old.digests and new.digests and any(old.digests) and any(new.digests):
         for index, name in enumerate(new.stages):
-            old_parts, new_parts = old.digests[index], dict(new.digests[index])
-            for part, digest in new.legacy_digests[index].items() if new.legacy_digests else ():
-                new_parts[part] += f" {digest}"
+            old_components, new_components = old.digests[index], dict(new.digests[index])
+            for component, digest in (
+                new.legacy_digests[index].items() if new.legacy_digests else ()
+            ):
+                new_components[component] += f" {digest}"
             differences += [
-                f"stage {name!r} differs in {part}"
-                for part in list_changed_parts(old_parts, new_parts)
+                f"stage {name!r} differs in {component}"
+                for component in list_changed_components(old_components, new_components)
             ]
     return differences
 
@@ -132,13 +139,13 @@ def build_file_refusal(difference: str, path: str) -> TableError:
 
 def _describe_remedies(differences: list[str]) -> str:
     """Return the remedies for those of `differences` that name a variable."""
-    parts = [difference.partition("' differs in ")[2] for difference in differences]
-    names = list(dict.fromkeys(filter(None, map(get_variable_name, parts))))
+    components = [difference.partition("' differs in ")[2] for difference in differences]
+    names = list(dict.fromkeys(filter(None, map(get_variable_name, components))))
     value_remedy = (
         " If such a value may differ between jobs, as a run's id or a cache does, pass "
         f"write_delta(volatile_values={names[:_MAX_REPORTED_DIFFERENCE_COUNT]})."
     )
-    has_order = any(part.startswith(ORDER_PREFIX) for part in parts)
+    has_order = any(component.startswith(ORDER_PREFIX) for component in components)
     return (value_remedy if names else "") + (_ORDER_REMEDY if has_order else "")
 
 
@@ -163,7 +170,7 @@ def select_revision(
         for index, item in enumerate(pipelines)
         if item.digests is not None
         and not list_differences(item, pipeline)
-        # If a later revision matches it too, their difference is in a part that it lacks.
+        # If a later revision matches it too, their difference is in a component that it lacks.
         and all(list_differences(item, later) for later in pipelines[index + 1 :])
     ]
     if on_change == "keep":

@@ -301,7 +301,7 @@ def load_later_chain(store: TableStore, log: DeltaLog, head_id: int) -> RecordCh
 
 
 def find_last_epoch(store: TableStore, log: DeltaLog) -> int:
-    """Return the last epoch that a record, an archive or a part of the sorted index is named after.
+    """Return the last epoch that a record, an archive or an SSTable is named after.
 
     In a copy, `log` may lack that epoch.
     """

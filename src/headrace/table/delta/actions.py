@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.protocol.messages.outcome import DataFile
+from headrace.table.delta.retention import DEFAULT_LOG_RETENTION_PROPERTY
 
 FORMAT_VERSION = 4
 READABLE_FORMAT_VERSIONS = ("1", "2", "3", "4")
@@ -124,7 +125,7 @@ def build_create_actions(column_types: Mapping[str, object]) -> list[Action]:
         configuration={
             FORMAT_VERSION_PROPERTY: str(FORMAT_VERSION),
             # Every commit lists the log, and a local listing takes time linear in its length.
-            "delta.logRetentionDuration": "interval 1 hours",
+            DEFAULT_LOG_RETENTION_PROPERTY: "interval 1 hours",
         },
         created_time=get_timestamp_ms(),
     )

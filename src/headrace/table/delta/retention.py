@@ -8,6 +8,8 @@ from headrace.errors import TableError
 
 FILE_RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
 LOG_RETENTION_PROPERTY = "delta.logRetentionDuration"
+# It applies without `LOG_RETENTION_PROPERTY`, which Spark refuses below the retention of files.
+DEFAULT_LOG_RETENTION_PROPERTY = "headrace.defaultLogRetentionDuration"
 
 _DEFAULT_RETENTIONS = {
     FILE_RETENTION_PROPERTY: "interval 1 week",
@@ -27,7 +29,10 @@ _INTERVAL_TERM = rf"\s*(\d+)\s+({'|'.join(_UNIT_DURATIONS_S)})s?"
 
 
 def read_retention_ms(configuration: Mapping[str, str], name: str, display_uri: str) -> int:
-    text = configuration.get(name, _DEFAULT_RETENTIONS[name])
+    text = _DEFAULT_RETENTIONS[name]
+    if name == LOG_RETENTION_PROPERTY:
+        text = configuration.get(DEFAULT_LOG_RETENTION_PROPERTY, text)
+    text = configuration.get(name, text)
     interval = text.lower().strip().removeprefix("interval")
     if not re.fullmatch(f"(?:{_INTERVAL_TERM})+", interval):
         raise TableError(

@@ -16,17 +16,17 @@ from headrace.errors import StorageError
 from headrace.table.commit.record_chain import RecordChain
 from headrace.table.commit.records import Outcome
 from headrace.table.delta.table_store import TableStore, run_concurrently
-from headrace.table.index.parts import (
-    ROWS_PER_ARCHIVE,
-    CorruptPartError,
-    Part,
-    count_covered_archives,
-    discard_if_corrupt,
-    list_parts,
-    read_file_rows,
-)
 from headrace.table.index.rows import IndexRows, convert_entries, hash_ids
 from headrace.table.index.sorted_file import Indexes, SortedFile, write_sorted_file
+from headrace.table.index.sstables import (
+    ROWS_PER_ARCHIVE,
+    CorruptSSTableError,
+    SSTable,
+    count_covered_archives,
+    discard_if_corrupt,
+    list_sstables,
+    read_file_rows,
+)
 
 T = TypeVar("T")
 
@@ -51,29 +51,29 @@ class InputStates(NamedTuple):
 
 
 class SortedIndex:
-    """The stored `parts`, and a temporary one with the later entries of `chain`."""
+    """The stored `sstables`, and a temporary one with the later entries of `chain`."""
 
     def __init__(
         self,
         store: TableStore,
         chain: RecordChain,
-        parts: list[Part],
+        sstables: list[SSTable],
         scratch_directory: Path,
         selected_ids: Set[str] | None,
         cleanup: ExitStack,
     ) -> None:
-        def open_part(part: Part) -> SortedFile:
-            source = cleanup.enter_context(store.open_reader(part.inputs_path))
-            with discard_if_corrupt(store, part):
+        def open_sstable(sstable: SSTable) -> SortedFile:
+            source = cleanup.enter_context(store.open_reader(sstable.inputs_path))
+            with discard_if_corrupt(store, sstable):
                 return SortedFile(source)
 
         self._store = store
-        self._parts = parts
-        # The paths of the parts in which no search has found an input.
-        self.unmatched_paths = {part.inputs_path for part in parts}
-        files = run_concurrently(partial(open_part, part) for part in parts)
-        self._files = dict(zip(parts, files, strict=True))
-        start = count_covered_archives(parts)
+        self._sstables = sstables
+        # The paths of the SSTables in which no search has found an input.
+        self.unmatched_paths = {sstable.inputs_path for sstable in sstables}
+        files = run_concurrently(partial(open_sstable, sstable) for sstable in sstables)
+        self._files = dict(zip(sstables, files, strict=True))
+        start = count_covered_archives(sstables)
         row_count = ROWS_PER_ARCHIVE * (len(chain.summary.archive_ids) - start)
         recent_file = cleanup.enter_context(tempfile.TemporaryFile(dir=scratch_directory))  # noqa: SIM115
         self._recent_file_rows = write_sorted_file(
@@ -84,21 +84,23 @@ class SortedIndex:
         )
         self._recent_file = SortedFile(recent_file)
 
-    def skip_parts(self, paths: Set[str]) -> None:
-        """Do not search the parts at `paths`, which have none of the inputs of interest."""
+    def skip_sstables(self, paths: Set[str]) -> None:
+        """Do not search the SSTables at `paths`, which have none of the inputs of interest."""
         self._files = {
-            part: file for part, file in self._files.items() if part.inputs_path not in paths
+            sstable: file
+            for sstable, file in self._files.items()
+            if sstable.inputs_path not in paths
         }
 
     def read_file_rows(self) -> pa.Table:
         """Return every addition and removal of a file, in commit order."""
-        tables = run_concurrently(partial(read_file_rows, self._store, p) for p in self._parts)
+        tables = run_concurrently(partial(read_file_rows, self._store, p) for p in self._sstables)
         return pa.concat_tables([*tables, self._recent_file_rows])
 
     def visit_keys(self, visit: Callable[[Digests], object]) -> None:
         """Call `visit` with the keys of all inputs that the index has ever had."""
-        for part, file in self._files.items():
-            with discard_if_corrupt(self._store, part):
+        for sstable, file in self._files.items():
+            with discard_if_corrupt(self._store, sstable):
                 for keys in file.iterate_keys():
                     visit(keys)
         for keys in self._recent_file.iterate_keys():
@@ -111,16 +113,16 @@ class SortedIndex:
         order = keys.argsort()
         search = partial(SortedFile.find_rows, keys=keys[order], checks=checks[order])
 
-        def search_part(part: Part) -> list[tuple[Indexes, pa.Table]]:
-            with discard_if_corrupt(self._store, part):
-                return search(self._files[part])
+        def search_sstable(sstable: SSTable) -> list[tuple[Indexes, pa.Table]]:
+            with discard_if_corrupt(self._store, sstable):
+                return search(self._files[sstable])
 
-        results = run_concurrently(partial(search_part, part) for part in self._files)
+        results = run_concurrently(partial(search_sstable, sstable) for sstable in self._files)
         matches = [(np.zeros(0, np.int64), IndexRows().inputs)]
-        for part, result in zip(self._files, results, strict=True):
+        for sstable, result in zip(self._files, results, strict=True):
             matches += result
             if result:
-                self.unmatched_paths.discard(part.inputs_path)
+                self.unmatched_paths.discard(sstable.inputs_path)
         matches += search(self._recent_file)
         sorted_indexes, tables = zip(*matches, strict=True)
         input_indexes = order[np.concatenate(sorted_indexes)]
@@ -134,26 +136,26 @@ def search_index(
     scratch_directory: Path | None = None,
     selected_ids: Set[str] | None = None,
 ) -> T:
-    """Return the result of `search`, which is repeated if a part is corrupt or deleted.
+    """Return the result of `search`, which is repeated if an SSTable is corrupt or deleted.
 
     It is faster to pass `selected_ids` if `search` looks for no others.
     """
     scratch_directory = scratch_directory or Path(tempfile.gettempdir())
-    parts = list_parts(store, chain) if chain.summary.archive_ids else []
-    corrupt_parts: list[Part] = []
+    sstables = list_sstables(store, chain) if chain.summary.archive_ids else []
+    corrupt_sstables: list[SSTable] = []
     while True:
         try:
             with ExitStack() as cleanup:
                 return search(
-                    SortedIndex(store, chain, parts, scratch_directory, selected_ids, cleanup)
+                    SortedIndex(store, chain, sstables, scratch_directory, selected_ids, cleanup)
                 )
         except StorageError:
-            previous_parts, parts = parts, list_parts(store, chain, corrupt_parts)
-            if parts == previous_parts:
+            previous_sstables, sstables = sstables, list_sstables(store, chain, corrupt_sstables)
+            if sstables == previous_sstables:
                 raise
-        except CorruptPartError as error:
-            corrupt_parts.append(error.part)
-            parts = list_parts(store, chain, corrupt_parts)
+        except CorruptSSTableError as error:
+            corrupt_sstables.append(error.sstable)
+            sstables = list_sstables(store, chain, corrupt_sstables)
 
 
 def _resolve_rows(rows: pa.Table, input_indexes: Indexes, input_count: int) -> InputStates:

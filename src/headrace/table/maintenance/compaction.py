@@ -31,7 +31,7 @@ from headrace.table.delta.table_store import (
     TableStore,
     run_concurrently,
 )
-from headrace.table.index.parts import update_index
+from headrace.table.index.sstables import update_index
 from headrace.table.maintenance.rewrite_pools import (
     RewriteOutcomes,
     RewritePool,

@@ -181,15 +181,15 @@ class _Rewriter:
         # Another program's UPDATE puts values into a column without changing its type from void.
         stored_names: set[str] = set()
         if VOID in decode_schema(schema).columns.values():
-            for path in self._task.paths:
-                with data_files.open_file(self._store, path) as file:
+            for path, opener in data_files.open_ahead(self._store, self._task.paths):
+                with data_files.open_file(self._store, path, opener=opener) as file:
                     stored_names.update(file.schema_arrow.names)
         file_schema = data_files.build_file_schema(schema, stored_names)
         convert = partial(data_files.conform_rows, schema=schema, file_schema=file_schema)
 
         def iterate_parts() -> Iterator[pa.RecordBatch | RowGroup]:
-            for path in self._task.paths:
-                with self._open_source(path) as file:
+            for path, opener in data_files.open_ahead(self._store, self._task.paths):
+                with self._open_source(path, opener=opener) as file:
                     is_kept = np.ones(file.metadata.num_rows, bool)
                     yield from _read_kept_rows(file, path, is_kept, convert)
 

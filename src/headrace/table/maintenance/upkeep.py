@@ -26,7 +26,7 @@ class Upkeep:
             for log in logs
         }
         self._indexing = BackgroundTask(
-            "index update", "headrace.table.index.parts", store.uri, scratch_directory
+            "index update", "headrace.table.index.sstables", store.uri, scratch_directory
         )
         self._sorted_archive_count = 0
 
@@ -35,9 +35,13 @@ class Upkeep:
         archive_count = len(chain.summary.archive_ids)
         if archive_count <= MAX_UNSORTED_ARCHIVE_COUNT:
             return
-        from headrace.table.index.parts import count_covered_archives, list_parts, update_index
+        from headrace.table.index.sstables import (
+            count_covered_archives,
+            list_sstables,
+            update_index,
+        )
 
-        self._sorted_archive_count = count_covered_archives(list_parts(self._store, chain))
+        self._sorted_archive_count = count_covered_archives(list_sstables(self._store, chain))
         if archive_count - self._sorted_archive_count > MAX_UNSORTED_ARCHIVE_COUNT:
             update_index(self._store, self._scratch_directory, is_merging=not _is_large(chain))
             self._sorted_archive_count = archive_count

@@ -25,9 +25,11 @@ from headrace.table.index.id_join import IdJoin, Partition
 from headrace.table.index.outcomes import OUTCOME_COLUMNS, add_outcomes, resolve_outcomes
 from headrace.table.reading.data_files import (
     DataFileReader,
+    Opener,
     RowRuns,
     iterate_row_runs,
     iterate_rows,
+    open_ahead,
     open_file,
 )
 from headrace.table.reading.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
@@ -128,14 +130,15 @@ def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> It
     """Yield the runs of all files, reading one batch from each of several files at a time."""
     logs = (snapshot.log, snapshot.error_table.log)
     paths = (log.prefix + path for log in logs for path in log.state.get_active_files())
+    files = open_ahead(snapshot.store, paths)
     readers: list[Iterator[RowRuns]] = []
     unreadable_paths: list[str] = []
     unchecked_paths: list[str] = []
     with ThreadPoolExecutor(_MAX_OPEN_FILE_COUNT) as pool:
         while True:
-            for path in islice(paths, _MAX_OPEN_FILE_COUNT - len(readers)):
+            for path, opener in islice(files, _MAX_OPEN_FILE_COUNT - len(readers)):
                 readers.append(
-                    _read_row_runs(snapshot.store, path, unreadable_paths, unchecked_paths)
+                    _read_row_runs(snapshot.store, path, opener, unreadable_paths, unchecked_paths)
                 )
             if not readers:
                 break
@@ -148,11 +151,15 @@ def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> It
 
 
 def _read_row_runs(
-    store: TableStore, path: str, unreadable_paths: list[str], unchecked_paths: list[str]
+    store: TableStore,
+    path: str,
+    opener: Opener,
+    unreadable_paths: list[str],
+    unchecked_paths: list[str],
 ) -> Iterator[RowRuns]:
     """Yield the runs of an output file. Also decode all columns, which checks their checksums."""
     try:
-        with open_file(store, path) as file:
+        with open_file(store, path, opener=opener) as file:
             if not path.startswith(f"{ERROR_TABLE_DIRECTORY}/"):
                 yield from iterate_row_runs(file)
             if sum(map(len, iterate_rows(file))) != file.metadata.num_rows:

@@ -4,12 +4,13 @@ import math
 import os
 import shutil
 import tempfile
-from collections import Counter
-from collections.abc import Container, Iterator
+from collections import Counter, deque
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from itertools import islice
 from pathlib import Path
-from typing import IO, NamedTuple
+from typing import IO, BinaryIO, NamedTuple, cast
 
 import numpy as np
 import pyarrow as pa
@@ -20,6 +21,8 @@ from numpy.typing import NDArray
 from headrace.errors import TableError
 from headrace.partitions import group_batches
 from headrace.protocol.messages.outcome import pack_input_ids
+from headrace.storage.reader import is_remote_file, pin_range, pin_ranges
+from headrace.storage.threads import start_call
 from headrace.storage.uri import is_object_store
 from headrace.table.commit.records import IndexEntry
 from headrace.table.delta.layout import parse_data_epoch
@@ -40,6 +43,10 @@ _ID_BATCH_SIZE = 1 << 16
 _FILES_PER_SCAN = 64
 # A decoded value with its levels, however few bits its encoding has.
 _DECODED_VALUE_BYTES = 8
+_OPENED_AHEAD_COUNT = 16
+_MAX_LOADED_BYTES = MIB // 2
+
+Opener = Callable[[], BinaryIO]
 
 
 class DataFileReader(pq.ParquetFile):  # type: ignore[misc]
@@ -68,6 +75,8 @@ class RowRuns(NamedTuple):
 def iterate_row_runs(
     file: DataFileReader, row_groups: list[int] | None = None, batch_size: int = _ID_BATCH_SIZE
 ) -> Iterator[RowRuns]:
+    if row_groups is None:
+        pin_engine_columns(file)
     for rows in file.iter_batches(batch_size, row_groups, list(ENGINE_COLUMNS), use_threads=False):
         input_ids = rows["input_id"].cast(pa.string()).fill_null("")
         row_indexes = rows["row_index"].fill_null(-1).to_numpy()
@@ -75,6 +84,46 @@ def iterate_row_runs(
         offsets = np.flatnonzero(np.append(True, is_start | (np.diff(row_indexes) != 1)))
         lengths = np.diff(offsets, append=len(rows))
         yield RowRuns(input_ids.take(offsets), row_indexes[offsets], lengths)
+
+
+def pin_engine_columns(file: DataFileReader) -> None:
+    """Load the ids of a remote file at once. Otherwise each row group would cost a round trip."""
+    source = cast(BinaryIO, file.source)
+    if not is_remote_file(source) or file.num_row_groups < 2:
+        return
+    indexes = [index for index, column in enumerate(file.schema) if column.path in ENGINE_COLUMNS]
+    ranges = []
+    for group in map(file.metadata.row_group, range(file.num_row_groups) if indexes else ()):
+        extents = [
+            (column.dictionary_page_offset or column.data_page_offset, column.total_compressed_size)
+            for column in map(group.column, indexes)
+        ]
+        ranges.append((start := min(extents)[0], max(map(sum, extents)) - start))
+    if sum(size_bytes for _, size_bytes in ranges) <= BATCH_BYTES:
+        pin_ranges(source, ranges)
+
+
+def open_ahead(store: TableStore, paths: Iterable[str]) -> Iterator[tuple[str, Opener]]:
+    """Yield each path with the `opener` for `open_file`.
+
+    In a bucket, other threads meanwhile open the next files, and load the small ones.
+    """
+    if not is_object_store(store.uri):
+        yield from ((path, partial(store.open_reader, path)) for path in paths)
+        return
+
+    def load_file(path: str) -> BinaryIO:
+        file = store.open_reader(path)
+        if (size_bytes := file.seek(0, os.SEEK_END)) <= _MAX_LOADED_BYTES:
+            pin_range(file, 0, size_bytes)
+        return file
+
+    loads = ((path, start_call(load_file, path)) for path in paths)
+    pending = deque(islice(loads, _OPENED_AHEAD_COUNT))
+    while pending:
+        pending.extend(islice(loads, 1))
+        path, load = pending.popleft()
+        yield path, load.result
 
 
 def index_files(store: TableStore, paths: list[str]) -> Iterator[IndexEntry]:
@@ -141,13 +190,16 @@ def open_file(
     path: str,
     download_directory: Path | None = None,
     max_download_bytes: float = math.inf,
+    opener: Opener | None = None,
 ) -> Iterator[DataFileReader]:
     """Pass `download_directory` to read all of a remote file, which then takes fewer requests."""
     if store.stop.is_set():
         raise TableError(f"the job was stopped before it read {store.display_uri}/{path}")
     try:
         with ExitStack() as cleanup:
-            source: IO[bytes] = cleanup.enter_context(store.open_reader(path))
+            source: IO[bytes] = cleanup.enter_context(
+                opener() if opener else store.open_reader(path)
+            )
             size_bytes = source.seek(0, os.SEEK_END)
             source.seek(0)
             if (
@@ -199,6 +251,14 @@ def estimate_chunk_count(size_bytes: int, row_count: int, leaf_count: int) -> fl
     return leaf_count * max(size_bytes, row_count * leaf_count * _DECODED_VALUE_BYTES) / BATCH_BYTES
 
 
+def estimate_decoded_bytes(group: pq.RowGroupMetaData) -> int:
+    """Return about the size of a decoded row group, with each dictionary's strings once."""
+    return sum(
+        max(chunk.total_uncompressed_size, _DECODED_VALUE_BYTES * chunk.num_values)
+        for chunk in map(group.column, range(group.num_columns))
+    )
+
+
 def _count_batch_rows(file: DataFileReader, group_index: int) -> int:
     """Return how many rows of a row group have about BATCH_BYTES once they are decoded."""
     group = file.metadata.row_group(group_index)
@@ -207,10 +267,7 @@ def _count_batch_rows(file: DataFileReader, group_index: int) -> int:
         return max(1, int(group.num_rows) * BATCH_BYTES // max(decoded_bytes, BATCH_BYTES))
 
     chunks = list(map(group.column, range(group.num_columns)))
-    size_bytes = sum(
-        max(chunk.total_uncompressed_size, _DECODED_VALUE_BYTES * chunk.num_values)
-        for chunk in chunks
-    )
+    size_bytes = estimate_decoded_bytes(group)
     for chunk in chunks:
         if chunk.has_dictionary_page and chunk.physical_type == "BYTE_ARRAY":
             paths = [chunk.path_in_schema]

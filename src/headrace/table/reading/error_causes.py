@@ -2,7 +2,7 @@
 
 import re
 
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import redact_text, redact_uri
 from headrace.table.commit.error_table import ErrorRow
 
 # Stands for the input's own id or URI.
@@ -27,7 +27,8 @@ _NUMBER_PATTERN = re.compile(r"[\d.]+")
 def split_message(row: ErrorRow) -> list[str]:
     """Return the parts of the entry's message. Those at even indexes are its cause."""
     message, input_id = row["message"], row["input_id"]
-    for text in sorted({row["uri"], input_id, redact_text(input_id)}, key=len, reverse=True):
+    texts = {row["uri"], input_id, redact_text(input_id), redact_uri(input_id)}
+    for text in sorted(texts, key=len, reverse=True):
         # A number is a value in any case, and may equal a part of another number.
         if text and not _NUMBER_PATTERN.fullmatch(text):
             marked = message.replace(text, _INPUT_MARKER)

@@ -88,14 +88,17 @@ def group_errors(
 
     A cause is a stage, an error type and a message without its numbers, request ids, URI and input
     id. Only entries that contain `search` count, in any case and any column but the traceback.
+    A `search` with a part that would be redacted must equal an id.
     """
     groups: dict[tuple[str, ...], ErrorGroup] = {}
     message_parts: dict[tuple[str, ...], list[str]] = {}
-    search = redact_input_id(search).casefold()
+    is_exact = redact_input_id(search) != search
     for row in TableSnapshot(table_uri).iterate_error_entries():
-        # A search must not reveal what the displayed text hides.
+        # A search for a substring must not reveal what the displayed text hides.
         texts = (redact_input_id(row[name]).casefold() for name in _SEARCHED_COLUMNS)
-        if search and not any(search in text for text in texts):
+        if is_exact and row["input_id"] != search:
+            continue
+        if search and not is_exact and not any(search.casefold() in text for text in texts):
             continue
         message, parts = row["message"], split_message(row)
         cause = (row["stage"], row["error_type"], *parts[::2])

@@ -5,8 +5,9 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
-from headrace.table.commit.manifest_join import ErrorEntries, ManifestReader, compare_inputs
+from headrace.table.commit.manifest_join import ErrorEntries, compare_inputs
 from headrace.table.commit.records import Progress
+from headrace.table.index.manifest_batches import ManifestReader
 from headrace.table.index.search import search_index
 from headrace.table.reading.inspection import TableSnapshot
 

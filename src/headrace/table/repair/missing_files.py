@@ -30,7 +30,7 @@ from headrace.table.delta.layout import DATA_DIRECTORY, build_data_prefix, parse
 from headrace.table.delta.table_store import TableStore
 
 if TYPE_CHECKING:
-    from headrace.table.commit.manifest_join import ManifestBatch
+    from headrace.table.index.manifest_batches import ManifestBatch
 
 MISSING_FILE_REMEDY = (
     "If a data file is missing, restore it, or run a job whose manifest lists all its inputs. "

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from headrace.protocol.messages.outcome import ROW_COUNT_PATH
 from headrace.table.writing.stored_files import remove_ownership
 
 # The norm of the difference between two float columns, relative to their norm, up to which they
@@ -25,8 +26,6 @@ _MIN_LARGE_OFFSET = 2.0**24
 _MAX_JOB_AGE_S = 86_400
 # The error of single precision, which is accepted whatever the spread.
 _MIN_TOLERANCE = 2e-7
-# The key in the result of `compare_outputs` for a difference in the number of rows.
-_ROW_COUNT_PATH = ("row_index",)
 
 # The name of a column, followed by the names of nested fields.
 FieldPath = tuple[str, ...]
@@ -60,14 +59,14 @@ def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dic
         (old_count, old_rows), (new_count, new_rows) = old[input_id], new[input_id]
         if old_count != new_count:
             text = f"input {input_id!r} has {new_count} rows, not {old_count}"
-            differences[_ROW_COUNT_PATH] = text
+            differences[ROW_COUNT_PATH] = text
         if old_count and new_count:
             for path, distance in _measure_distances(*_align_rows(old_rows, new_rows), ()):
                 distances[path].append((distance, input_id))
     for path, items in distances.items():
         if description := _describe_distances(items):
             differences[path] = f"column {'.'.join(path)!r} {description}"
-    for name in [path[0] for path in differences if len(path) == 1 and path != _ROW_COUNT_PATH]:
+    for name in [path[0] for path in differences if len(path) == 1 and path != ROW_COUNT_PATH]:
         pairs = [(old[key], new[key]) for key in new if key in old]
         if not any(_has_values(output, name) for output, _ in pairs):
             differences[name,] = f"the column {name!r} is new"

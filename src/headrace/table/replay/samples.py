@@ -4,7 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from dataclasses import dataclass, field
+from functools import lru_cache, partial
 from itertools import chain as chain_iterables
 from itertools import zip_longest
 from typing import NamedTuple
@@ -155,6 +156,31 @@ def read_output(store: TableStore, input_id: str, files: OutputFiles) -> Output:
         if size_bytes > _MAX_COMPARED_BYTES or sum(map(len, tables)) == row_count:
             break
     return Output(row_count, pa.concat_tables(tables))
+
+
+@dataclass(frozen=True)
+class _OutputKey:
+    input_id: str
+    schema: str | None
+    # The digest of each file, or else its path.
+    contents: tuple[bytes | str, ...]
+    files: OutputFiles = field(compare=False)
+
+
+class OutputCache:
+    """Remembers recent results of `read_output`. Several threads may use it.
+
+    Many workers are compared with the same committed outputs, and most write identical files.
+    """
+
+    def __init__(self, store: TableStore) -> None:
+        self._read_key = lru_cache(2 * SAMPLE_COUNT)(
+            lambda key: read_output(store, key.input_id, key.files)
+        )
+
+    def read_output(self, input_id: str, files: OutputFiles) -> Output:
+        contents = files.file_digests or files.paths
+        return self._read_key(_OutputKey(input_id, files.schema, contents, files))
 
 
 def _select_shortest(row_counts: dict[int, int]) -> list[int]:

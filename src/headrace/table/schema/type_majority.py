@@ -23,10 +23,10 @@ from headrace.protocol.messages.outcome import (
     unpack_input_ids,
 )
 from headrace.storage.uri import redact_input_id
-from headrace.table.commit.manifest_join import ManifestBatch
 from headrace.table.commit.ownership import Draft, OwnedTable
 from headrace.table.commit.records import Change, IndexEntry, Outcome, pack_versions
 from headrace.table.delta.layout import parse_data_epoch
+from headrace.table.index.manifest_batches import ManifestBatch
 from headrace.table.reading.data_files import iterate_rows, open_file
 from headrace.table.replay.stored_inputs import stage_input_removal
 from headrace.table.schema.conflicts import (

@@ -42,6 +42,7 @@ class Attempt(Struct, eq=False, gc=False):
     attempt_id: int
     position: int
     input_id: str
+    is_replay: bool = False
 
 
 # One attempt and its rows, or several attempts that have one row each.
@@ -117,6 +118,7 @@ class Bundler:
         self._closed_files: CountedFiles = {}
         self._file: DataFileWriter | None = None
         self._file_row_counts: Counter[int] = Counter()
+        self._file_digests: tuple[bytes, ...] = ()
 
     @contextmanager
     def open_replay_bundle(self) -> Iterator["Bundler"]:
@@ -318,6 +320,8 @@ class Bundler:
         if self._file is not None:
             self._closed_files[self._file.close()] = self._file_row_counts
             self._closed_bytes += self._file.size_bytes
+            if self._is_replay:
+                self._file_digests += (self._file.compute_digest(),)
             self._uploader.submit_task(self._file)
             self._file, self._file_row_counts = None, Counter()
 
@@ -327,8 +331,7 @@ class Bundler:
         self._close_file()
         schema_json = None if self._schema is None else encode_schema(self._schema)
         bundle = build_bundle(self._input_ids, self._closed_files, schema_json)
-        event = BundleWritten(
-            replace(bundle, has_exact_schema=self._is_isolating), self._attempt_ids, self._is_replay
-        )
-        self._attempt_ids, self._input_ids, self._closed_files = [], {}, {}
+        bundle = replace(bundle, has_exact_schema=self._is_isolating)
+        event = BundleWritten(bundle, self._attempt_ids, self._is_replay, self._file_digests)
+        self._attempt_ids, self._input_ids, self._closed_files, self._file_digests = [], {}, {}, ()
         self._uploader.submit_task(lambda: event)

@@ -1,5 +1,6 @@
 """One Parquet data file: its encoding, its size limit and its upload."""
 
+import hashlib
 import math
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Set
@@ -271,6 +272,11 @@ class DataFileWriter:
                 self.size_bytes = replace_column_chunks(path, self._dense_chunks)
         statistics = encode_statistics(self._footers.pop(), self.schema)
         return DataFile(self._path, self.size_bytes, self._row_count, statistics)
+
+    def compute_digest(self) -> bytes:
+        """Return the SHA-256 of the closed file, before its upload."""
+        with translate_disk_errors(path := self._object.local_path), open(path, "rb") as file:
+            return hashlib.file_digest(file, "sha256").digest()
 
     def upload_prefix(self) -> None:
         """Upload the row groups so far. `upload` then raises `StoreUnavailableError` too."""

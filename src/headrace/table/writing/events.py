@@ -23,6 +23,8 @@ class AttemptRejected:
 
     attempt_id: int
     error: Exception
+    # Its rows for other tables are part of the cause.
+    is_shared: bool = False
 
 
 WriterEvent = (
@@ -64,9 +66,9 @@ class EventQueue:
         if self.failure is not None:
             raise self.failure
 
-    def put_rejection(self, attempt_id: int, cause: Exception) -> None:
+    def put_rejection(self, attempt_id: int, cause: Exception, *, is_shared: bool = False) -> None:
         """Report a StageOutputError. It has no traceback, which would keep the rows in memory."""
-        self.put_event(AttemptRejected(attempt_id, StageOutputError(str(cause))))
+        self.put_event(AttemptRejected(attempt_id, StageOutputError(str(cause)), is_shared))
 
     def take_events(self) -> list[WriterEvent]:
         """Remove and return all events without blocking."""

@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from headrace.batch.sequence import SegmentPath
+from headrace.batch.sequence import SegmentPath, extend_path
 from headrace.errors import StorageError
 from headrace.protocol.messages.executor import PartsRejected, PartStored, SetPartScope
 from headrace.protocol.messages.parts import PartId, PartMarker, RejectedParts
@@ -75,9 +75,11 @@ class _SplitAttempt:
     attempt: Attempt
     start_s: float
     next_store_s: float
-    # The markers of the parts that are not stored, by their index among the root's children.
-    markers: dict[int, PartMarker] = field(default_factory=dict)
-    # How many markers and whole children the latest search for whole parts has seen.
+    # The markers of the parts that are not stored, by their paths.
+    markers: dict[SegmentPath, PartMarker] = field(default_factory=dict)
+    # The length of the longest of those paths so far.
+    marker_depth: int = 0
+    # How many markers and whole subtrees the latest search for whole parts has seen.
     examined_counts: tuple[int, int] = (0, 0)
     is_long: bool = False
     downloads: list[_Download] = field(default_factory=list)
@@ -99,7 +101,7 @@ class PartCache:
         uploader: Uploader,
         scratch_directory: Path,
     ) -> None:
-        self.scope = SetPartScope("", [], may_store=False)
+        self.scope = SetPartScope([], may_store=False)
         self._store = store
         self._job_id = job_id
         self._marker = marker
@@ -124,7 +126,8 @@ class PartCache:
             state = _SplitAttempt(attempt, now_s := time.monotonic(), now_s + STORE_INTERVAL_S)
             self._attempts[attempt.attempt_id] = state
         if marker.first_child_index is not None:
-            state.markers[path[0] // 2] = marker
+            state.markers[path] = marker
+            state.marker_depth = max(state.marker_depth, len(path))
             return
         part, file_path = _identify_part(attempt, [marker]), self._create_file_path()
         result = self._pool.submit(self._download_part, self._build_path(part), file_path)
@@ -224,23 +227,25 @@ class PartCache:
         if not self.scope.may_store or self._exceeds_byte_rate(state, assembly):
             state.next_store_s = time.monotonic() + STORE_INTERVAL_S
             return
-        for indexes in _group_whole_parts(state.markers, assembly):
+        for paths in _group_whole_parts(state.markers, assembly):
             self._uploads = {upload for upload in self._uploads if not upload.done()}
             if self._spare_s <= 0 or len(self._uploads) >= _MAX_UPLOAD_COUNT:
                 return
             start_s = time.monotonic()
-            markers = [state.markers.pop(index) for index in indexes]
-            self._store_part(state, assembly, markers, indexes[-1])
-            self._spare_s -= time.monotonic() - start_s
+            self._store_part(state, assembly, paths)
+            # The debt is bounded like the credit, so that one stall delays no later part for long.
+            self._spare_s = max(-_MAX_SPARE_S, self._spare_s - (time.monotonic() - start_s))
             state.is_long, state.next_store_s = True, start_s + STORE_INTERVAL_S
         state.examined_counts = _count_progress(state, assembly)
 
     def _store_part(
-        self, state: _SplitAttempt, assembly: Assembly, markers: list[PartMarker], stop_index: int
+        self, state: _SplitAttempt, assembly: Assembly, marker_paths: list[SegmentPath]
     ) -> None:
+        markers = [state.markers.pop(marker_path) for marker_path in marker_paths]
         part, file_path = _identify_part(state.attempt, markers), self._create_file_path()
         path = self._build_path(part)
-        chunks = assembly.read_chunks(range(markers[0].first_child_index or 0, stop_index))
+        start_path = extend_path(marker_paths[0][:-1], markers[0].first_child_index or 0, False)
+        chunks = assembly.read_chunks(start_path, marker_paths[-1])
         try:
             footer_bytes = write_part_file(file_path, path, chunks, self.scope.observations)
             self._reserve_space(file_path, file_path.stat().st_size)
@@ -303,7 +308,7 @@ class PartCache:
         return self._scratch_directory / f"part-{uuid.uuid4().hex}"
 
     def _build_path(self, part: PartId) -> str:
-        return build_part_path(self._job_id, self.scope.run_id, part)
+        return build_part_path(self._job_id, part)
 
     def _warn_once(self, error: Exception) -> None:
         if not (self._has_warned or self._store.stop.is_set()):
@@ -318,19 +323,21 @@ def _identify_part(attempt: Attempt, markers: list[PartMarker]) -> PartId:
 
 
 def _count_progress(state: _SplitAttempt, assembly: Assembly) -> tuple[int, int]:
-    return len(state.markers), len(assembly.whole_children)
+    depths = range(1, state.marker_depth + 1)
+    return len(state.markers), sum([assembly.whole_counts[depth] for depth in depths])
 
 
-def _group_whole_parts(markers: dict[int, PartMarker], assembly: Assembly) -> list[list[int]]:
-    """Return the keys of the markers whose children are whole, in runs of adjacent units."""
-    groups: list[list[int]] = []
+def _group_whole_parts(
+    markers: dict[SegmentPath, PartMarker], assembly: Assembly
+) -> list[list[SegmentPath]]:
+    """Return the paths of the markers whose segments are whole, in runs of adjacent units."""
+    groups: list[list[SegmentPath]] = []
     stop = -math.inf
-    for index, marker in sorted(markers.items()):
-        first_index = marker.first_child_index or 0
-        if assembly.whole_children.range_cardinality(first_index, index) == index - first_index:
+    for path, marker in sorted(markers.items()):
+        if assembly.has_whole_siblings(path, marker.first_child_index or 0):
             if marker.start != stop:
                 groups.append([])
-            groups[-1].append(index)
+            groups[-1].append(path)
             stop = marker.stop
     return groups
 

@@ -10,14 +10,14 @@ from headrace.table.delta.layout import PART_DIRECTORY
 from headrace.table.delta.table_store import TableStore
 
 _PATH_PATTERN = re.compile(
-    rf"{PART_DIRECTORY}/(.+)-(\w+)-(\d+)-([0-9a-f]{{32}})-([0-9a-f]{{32}})-(\d+)-(\d+)(\..*)?"
+    rf"{PART_DIRECTORY}/(.+)-([0-9a-f]{{32}})-([0-9a-f]{{32}})-(\d+)-(\d+)(\..*)?"
 )
 
 
 class PartPath(NamedTuple):
     path: str
     job_id: str
-    run_id: str
+    # Its `position` is 0.
     part: PartId
     # False for a file of a directory store that a writer has not finished.
     is_complete: bool
@@ -27,8 +27,8 @@ def compute_input_key(input_id: str) -> str:
     return hashlib.sha256(input_id.encode(errors="surrogatepass")).hexdigest()[:32]
 
 
-def build_part_path(job_id: str, run_id: str, part: PartId) -> str:
-    fields = (job_id, run_id, part.position, part.input_key, part.digest, part.start, part.stop)
+def build_part_path(job_id: str, part: PartId) -> str:
+    fields = (job_id, part.input_key, part.digest, part.start, part.stop)
     return f"{PART_DIRECTORY}/{'-'.join(map(str, fields))}"
 
 
@@ -38,9 +38,8 @@ def parse_part_paths(paths: Iterable[str]) -> list[PartPath]:
         PartPath(
             match[0],
             match[1],
-            match[2],
-            PartId(int(match[3]), match[4], match[5], int(match[6]), int(match[7])),
-            not match[8],
+            PartId(0, match[2], match[3], int(match[4]), int(match[5])),
+            not match[6],
         )
         for match in filter(None, map(_PATH_PATTERN.fullmatch, paths))
     ]

@@ -4,7 +4,9 @@ import heapq
 import pickle
 import sys
 import uuid
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
@@ -24,12 +26,15 @@ from headrace.table.writing.events import EventQueue
 from headrace.table.writing.part_files import StoredChunk
 from headrace.units import format_size
 
+# It sorts after the path of every segment.
+_END_PATH = (sys.maxsize,)
+
 
 class _Run(NamedTuple):
     start_offset: int
     end_offset: int
-    # The root's children in which its chunks are.
-    child_indexes: range
+    first_path: SegmentPath
+    last_path: SegmentPath
 
 
 class Assembly:
@@ -42,6 +47,8 @@ class Assembly:
         self.size_bytes = 0
         self.buffered_bytes = 0
         self.spilled_bytes = 0
+        # By the length of their paths: how many entries `_whole_children` has received.
+        self.whole_counts: Counter[int] = Counter()
         self._scratch_directory = scratch_directory
         self._chunk_bytes = chunk_bytes
         self._tracker = SegmentTracker()
@@ -49,8 +56,8 @@ class Assembly:
         self._spill_path: Path | None = None
         self._spilled_schema: Schema | None = None
         self._runs: list[_Run] = []
-        # The root's children that have all their segments, by index.
-        self.whole_children = BitMap()
+        # For the root and each unfinished parent: the indexes of the children that are whole.
+        self._whole_children: defaultdict[SegmentPath, BitMap] = defaultdict(BitMap)
         # The rows that earlier attempts have computed.
         self.stored_chunks: list[tuple[SegmentPath, StoredChunk]] = []
 
@@ -61,9 +68,20 @@ class Assembly:
             self.size_bytes += chunk.size_bytes
             self.buffered_bytes += chunk.size_bytes
         is_whole = self._tracker.add(path)
-        if (child_index := self._tracker.whole_child_index) is not None:
-            self.whole_children.add(child_index)
+        if whole_path := self._tracker.whole_path:
+            self.whole_counts[len(whole_path)] += 1
+            self._whole_children[whole_path[:-1]].add(whole_path[-1] // 2)
+            for depth in range(len(whole_path), len(path)):
+                self._whole_children.pop(path[:depth], None)
         return is_whole
+
+    def has_whole_siblings(self, path: SegmentPath, first_index: int) -> bool:
+        """Return whether the siblings of `path` from `first_index` up to it have all segments."""
+        for depth, element in enumerate(path[:-1]):
+            if element // 2 in self._whole_children.get(path[:depth], ()):
+                return True
+        indexes, stop_index = self._whole_children.get(path[:-1], BitMap()), path[-1] // 2
+        return indexes.range_cardinality(first_index, stop_index) == stop_index - first_index
 
     def add_stored_chunks(self, path: SegmentPath, chunks: list[StoredChunk]) -> None:
         """Put the rows of a stored part at `path`, whose segment has none."""
@@ -87,21 +105,23 @@ class Assembly:
                 self._spill_path = self._scratch_directory / f"spill-{uuid.uuid4().hex}"
                 self._spill_path.touch(0o600, exist_ok=False)
             self._buffered.sort(key=itemgetter(0))
-            indexes = range(self._buffered[0][0][0] // 2, self._buffered[-1][0][0] // 2 + 1)
+            first_path, last_path = self._buffered[0][0], self._buffered[-1][0]
             with self._spill_path.open("ab") as file:
                 for path, chunk in self._buffered:
                     # Values can be instances of subclasses that pickle cannot import by name.
                     payload = cloudpickle.dumps(chunk)
                     pickle.dump((path, len(payload)), file)
                     file.write(payload)
-                self._runs.append(_Run(self.spilled_bytes, file.tell(), indexes))
+                self._runs.append(_Run(self.spilled_bytes, file.tell(), first_path, last_path))
                 self.spilled_bytes = file.tell()
         self._buffered.clear()
         self.buffered_bytes = 0
 
-    def read_chunks(self, child_indexes: range = range(sys.maxsize)) -> Iterator[Chunk]:
-        """Yield the computed rows of the root's children, in chunks of about `chunk_bytes`."""
-        chunks = map(itemgetter(1), self._merge_runs(child_indexes))
+    def read_chunks(
+        self, start_path: SegmentPath = (), stop_path: SegmentPath = _END_PATH
+    ) -> Iterator[Chunk]:
+        """Yield the computed rows between the two paths, in chunks of about `chunk_bytes`."""
+        chunks = map(itemgetter(1), self._merge_runs(start_path, stop_path))
         return coalesce_chunks(chunks, self._chunk_bytes)
 
     def read_all_chunks(self) -> Iterator[Chunk | StoredChunk]:
@@ -110,7 +130,7 @@ class Assembly:
             yield from self.read_chunks()
             return
         self.stored_chunks.sort(key=itemgetter(0))
-        computed_chunks = self._merge_runs(range(sys.maxsize))
+        computed_chunks = self._merge_runs((), _END_PATH)
         pairs = heapq.merge(computed_chunks, self.stored_chunks, key=itemgetter(0))
         chunks: Iterator[Any]
         for chunk_class, chunks in groupby(map(itemgetter(1), pairs), type):
@@ -125,22 +145,24 @@ class Assembly:
             with translate_disk_errors(self._scratch_directory):
                 self._spill_path.unlink(missing_ok=True)
 
-    def _merge_runs(self, child_indexes: range) -> Iterator[tuple[SegmentPath, Chunk]]:
+    def _merge_runs(
+        self, start_path: SegmentPath, stop_path: SegmentPath
+    ) -> Iterator[tuple[SegmentPath, Chunk]]:
         self._buffered.sort(key=itemgetter(0))
-        buffered = (pair for pair in self._buffered if pair[0][0] // 2 in child_indexes)
+        buffered = (pair for pair in self._buffered if start_path <= pair[0] < stop_path)
         if self._spill_path is None:
             yield from buffered
             return
         with translate_disk_errors(self._scratch_directory), self._spill_path.open("rb") as file:
             runs = [
                 _index_run(file, start_offset, end_offset)
-                for start_offset, end_offset, indexes in self._runs
-                if indexes.start < child_indexes.stop and child_indexes.start < indexes.stop
+                for start_offset, end_offset, first_path, last_path in self._runs
+                if first_path < stop_path and start_path <= last_path
             ]
             for path, chunk_or_offset in heapq.merge(buffered, *runs, key=itemgetter(0)):
                 if isinstance(chunk_or_offset, Chunk):
                     yield path, chunk_or_offset
-                elif path[0] // 2 in child_indexes:
+                elif start_path <= path < stop_path:
                     file.seek(chunk_or_offset)
                     yield path, pickle.load(file)
 
@@ -154,6 +176,17 @@ def _index_run(file: BinaryIO, offset: int, end: int) -> Iterator[tuple[SegmentP
         yield path, offset - payload_bytes
 
 
+@dataclass
+class ScratchSpace:
+    """The use of one scratch limit by the writers of `table_count` tables."""
+
+    table_count: int = 1
+    # For the files that await upload.
+    reserved_bytes: int = 0
+    spilled_bytes: int = 0
+    reassemblers: list["Reassembler"] = field(default_factory=list)
+
+
 class Reassembler:
     """Keeps all unfinished attempts within one memory limit and one scratch limit."""
 
@@ -165,7 +198,10 @@ class Reassembler:
         scratch_limit_bytes: int,
         buffer_limit_bytes: int,
         chunk_bytes: int,
+        scratch: ScratchSpace | None = None,
     ) -> None:
+        self._scratch = scratch or ScratchSpace()
+        self._scratch.reassemblers.append(self)
         self._events = events
         self._scratch_directory = scratch_directory
         self._scratch_limit_bytes = scratch_limit_bytes
@@ -175,8 +211,15 @@ class Reassembler:
         self._buffered_bytes = 0
         # Attempts that were rejected before they were whole, so more segments can arrive.
         self.rejected_ids: set[int] = set()
-        # What the spilled rows leave of the limit. Any thread may read it.
-        self.free_scratch_bytes = scratch_limit_bytes
+
+    @property
+    def free_scratch_bytes(self) -> int:
+        """This table's share of what the spilled rows leave. Any thread may read it."""
+        return (self._spill_limit_bytes - self._scratch.spilled_bytes) // self._scratch.table_count
+
+    @property
+    def _spill_limit_bytes(self) -> int:
+        return self._scratch_limit_bytes - self._scratch.reserved_bytes
 
     def add_segment(
         self, attempt_id: int, path: SegmentPath, chunks: list[Chunk]
@@ -234,8 +277,14 @@ class Reassembler:
 
     def _measure_scratch_space(self, changed: Assembly) -> None:
         if changed.spilled_bytes:
-            spilled_bytes = sum([item.spilled_bytes for item in self._assemblies.values()])
-            self.free_scratch_bytes = self._scratch_limit_bytes - spilled_bytes
+            self._scratch.spilled_bytes = self._measure_spills().total()
+
+    def _measure_spills(self) -> Counter[int]:
+        """Return the bytes that each attempt has spilled, in all tables."""
+        sizes: Counter[int] = Counter()
+        for reassembler in self._scratch.reassemblers:
+            sizes.update({key: item.spilled_bytes for key, item in reassembler._assemblies.items()})
+        return sizes
 
     def _spill_largest(self) -> None:
         attempt_id, largest = max(self._assemblies.items(), key=lambda item: item[1].buffered_bytes)
@@ -249,18 +298,20 @@ class Reassembler:
 
     def _enforce_scratch_limit(self) -> None:
         """Reject an attempt that exceeds the limit alone. Otherwise the largest one goes on."""
-        sizes = {key: item.spilled_bytes for key, item in self._assemblies.items()}
-        while sum(sizes.values()) > self._scratch_limit_bytes:
-            if (size_bytes := max(sizes.values())) > self._scratch_limit_bytes:
-                attempt_id = max(sizes, key=sizes.__getitem__)
-                message = (
+        sizes, limit_bytes = +self._measure_spills(), self._spill_limit_bytes
+        while sizes.total() > limit_bytes:
+            is_too_large = (size_bytes := max(sizes.values())) > limit_bytes
+            attempt_id = (max if is_too_large else min)(sizes, key=sizes.__getitem__)
+            holders = [item for item in self._scratch.reassemblers if item.get_assembly(attempt_id)]
+            for holder in holders:
+                holder.drop_attempt(attempt_id)
+            if is_too_large:
+                error = StageOutputError(
                     "the output of this input exceeds the scratch limit of "
-                    f"{format_size(self._scratch_limit_bytes)} at {format_size(size_bytes)}; check "
+                    f"{format_size(limit_bytes)} at {format_size(size_bytes)}; check "
                     "that its generator ends, or raise the worker's scratch limit"
                 )
-                self.reject_attempt(attempt_id, StageOutputError(message))
+                holders[0]._events.put_rejection(attempt_id, error, is_shared=len(holders) > 1)
             else:
-                attempt_id = min(filter(sizes.get, sizes), key=sizes.__getitem__)
-                self.drop_attempt(attempt_id)
                 self._events.put_event(AttemptDropped(attempt_id))
             del sizes[attempt_id]

@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -37,7 +37,7 @@ from headrace.table.writing.data_file import (
 from headrace.table.writing.declaration import conform_records, decode_declared_fields
 from headrace.table.writing.events import EventQueue, WriterEvent
 from headrace.table.writing.part_cache import PartCache
-from headrace.table.writing.reassembly import Assembly, Reassembler
+from headrace.table.writing.reassembly import Assembly, Reassembler, ScratchSpace
 from headrace.table.writing.uploader import Uploader
 
 # The open file and those that await upload take less than this many times the size of a file.
@@ -56,6 +56,7 @@ class BundleWriter:
         schema: The table's Delta schema, or None if it has no rows yet.
         scratch_limit_bytes: The limit on spilled rows and on files that await upload.
         buffer_limit_bytes: The approximate limit on the heap that rows occupy.
+        scratch: What the writers of a job share, so that `scratch_limit_bytes` covers all.
         job_id: The table must have this job's marker.
         file_limit_bytes: The size at which a file closes.
         rewrite_slot_count: How many rewrite tasks run at once.
@@ -71,6 +72,7 @@ class BundleWriter:
         scratch_directory: Path,
         scratch_limit_bytes: int,
         buffer_limit_bytes: int,
+        scratch: ScratchSpace | None = None,
         job_id: str | None = None,
         file_limit_bytes: int = 256_000_000,
         rewrite_slot_count: int = 1,
@@ -84,9 +86,11 @@ class BundleWriter:
         store = self._store = TableStore(table_uri)
         self._scratch_directory = scratch_directory
         self._rewrite_scratch_bytes = scratch_limit_bytes / (4 * rewrite_slot_count)
+        scratch = scratch or ScratchSpace()
         if is_object_store(table_uri):
-            file_limit_bytes = min(file_limit_bytes, scratch_limit_bytes // (4 * _LOCAL_FILE_COUNT))
-            scratch_limit_bytes -= _LOCAL_FILE_COUNT * file_limit_bytes
+            file_count = _LOCAL_FILE_COUNT * scratch.table_count
+            file_limit_bytes = min(file_limit_bytes, scratch_limit_bytes // (4 * file_count))
+            scratch.reserved_bytes += _LOCAL_FILE_COUNT * file_limit_bytes
 
         def open_file(file_schema: pa.Schema) -> DataFileWriter:
             return DataFileWriter(
@@ -108,6 +112,7 @@ class BundleWriter:
             self._events,
             scratch_directory,
             scratch_limit_bytes=scratch_limit_bytes,
+            scratch=scratch,
             buffer_limit_bytes=buffer_limit_bytes // 2,
             chunk_bytes=self._row_group_bytes,
         )
@@ -147,7 +152,7 @@ class BundleWriter:
         if attempt_id in self._reassembler.rejected_ids:
             return
         self._uploader.wait_for_capacity()
-        attempt = Attempt(attempt_id, position, input_id)
+        attempt = Attempt(attempt_id, position, input_id, is_replay)
         try:
             chunks = split_records(self._conform_records(records), input_id, self._row_group_bytes)
         except ColumnTypeError as error:
@@ -155,8 +160,7 @@ class BundleWriter:
             return
         if marker is not None:
             self.parts.add_marker(attempt, path, marker)
-        own_bundler = self._bundler
-        with own_bundler.open_replay_bundle() if is_replay else nullcontext(own_bundler) as bundler:
+        with self._open_bundler(attempt) as bundler:
             if not path and len(chunks) == 1:
                 bundler.add_small_attempts([attempt], chunks[0])
                 return
@@ -229,8 +233,9 @@ class BundleWriter:
         """Continue the work on stored parts, and return the events since the last call."""
         events = self._events.take_events()
         for attempt, assembly in self.parts.advance():
-            self._write_assembly(self._bundler, attempt, assembly)
-            self._bundler.close_bundle()  # A `close_bundle` that was meant for it may have passed.
+            with self._open_bundler(attempt) as bundler:
+                self._write_assembly(bundler, attempt, assembly)
+                bundler.close_bundle()  # A `close_bundle` that was meant for it may have passed.
         self._events.raise_failure()
         return events
 
@@ -262,6 +267,10 @@ class BundleWriter:
         if (fields := self._declared_fields) is None:
             return records
         return conform_records(records, fields)
+
+    def _open_bundler(self, attempt: Attempt) -> AbstractContextManager[Bundler]:
+        bundler = self._bundler
+        return bundler.open_replay_bundle() if attempt.is_replay else nullcontext(bundler)
 
     def _write_assembly(self, bundler: Bundler, attempt: Attempt, assembly: Assembly) -> None:
         try:

@@ -14,7 +14,7 @@ the coordinator has lost the peer too, or after `MAX_PARTITIONED_INTERVALS`.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -30,7 +30,8 @@ from headrace.protocol.messages.peer import (
 )
 from headrace.worker.commands import CloseLink, DialPeer, SendToPeer
 from headrace.worker.context import RunContext
-from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow, Destination
+from headrace.worker.execution.attempts.attempt import Attempt
+from headrace.worker.execution.attempts.dataflow import Dataflow, Destination
 from headrace.worker.execution.pools.executor_state import ExecutorState
 
 _REDIAL_DELAY_S = 0.25
@@ -62,6 +63,9 @@ class Link:
         default_factory=lambda: defaultdict(deque)
     )
     granted_credits: dict[int, Credit] = field(default_factory=dict)
+    # By the id of each attempt that is attached only because its last rows may arrive here: the
+    # credits with which they could.
+    awaited_credit_ids: dict[int, set[int]] = field(default_factory=dict)
     # When the peer last spent or returned a credit, or got one while it had none.
     credit_activity_s: float = 0.0
 
@@ -83,7 +87,7 @@ class LinkTable:
         flow.settle_listeners.append(self.detach_attempts)
         flow.find_relay = self.find_relay
 
-    def find_relay(self, host: Peer, skipped_indexes: range) -> Destination | None:
+    def find_relay(self, host: Peer, skipped_indexes: Sequence[int]) -> Destination | None:
         """If `host` is unreachable, return a peer's stage that forwards segments without rows.
 
         It is one of `skipped_indexes` that this worker lacks, so the index grows with each hop.
@@ -94,11 +98,12 @@ class LinkTable:
         limits = self._context.call_shares.limits
         indexes = [index for index in reversed(skipped_indexes) if index not in self._stage_indexes]
         indexes += [index for index in reversed(skipped_indexes) if limits.get(index) == 0]
+        # Without rows to offer, nothing else would dial the peers.
         relays = (
-            Destination(link.peer.worker_id, link.peer.address, index)
+            Destination(peer.worker_id, peer.address, index)
             for index in indexes
-            for link in self.links.values()
-            if link.peer and link.peer in self.assigned_peers and index in link.stage_indexes
+            for peer in self.assigned_peers
+            if (link := self.connect_peer(peer)) and index in link.stage_indexes
         )
         return next(relays, None)
 
@@ -160,6 +165,7 @@ class LinkTable:
                 self._abandon_outbox(link.dialed_worker_id)
 
     def attach_attempt(self, link: Link, attempt: Attempt) -> None:
+        link.awaited_credit_ids.pop(attempt.attempt_id, None)
         if attempt.attempt_id not in link.attempt_ids:
             link.attempt_ids.add(attempt.attempt_id)
             attempt.link_ids += (link.link_id,)
@@ -194,15 +200,24 @@ class LinkTable:
         if message.result != "released":
             self._flow.settle_attempts(attempt_ids, message.result)
             return
-        link.attempt_ids.difference_update(attempt_ids)
         for attempt in map(self._flow.attempts.__getitem__, attempt_ids):
-            attempt.link_ids = tuple(key for key in attempt.link_ids if key != link.link_id)
             # Its last rows may still be on a second link, and would be lost with that.
             for other in self.links.values():
-                if other is not link and other.peer == link.peer and other.granted_credits:
+                has_credit = other is not link and other.peer == link.peer and other.granted_credits
+                key = attempt.attempt_id
+                if has_credit and (key in other.awaited_credit_ids or key not in other.attempt_ids):
                     self.attach_attempt(other, attempt)
-            if not (attempt.record or attempt.link_ids):  # Nothing could tell it of its end.
-                self._flow.settle_attempts([attempt.attempt_id], "retry")
+                    other.awaited_credit_ids[key] = set(other.granted_credits)
+            self._remove_attempt(link, attempt)
+
+    def finish_credit(self, link: Link, credit_id: int) -> None:
+        """Detach the attempts whose last rows have not come, because the peer may close `link`."""
+        for attempt_id, credit_ids in list(link.awaited_credit_ids.items()):
+            credit_ids.discard(credit_id)
+            if not credit_ids:
+                del link.awaited_credit_ids[attempt_id]
+                if attempt_id in link.attempt_ids:
+                    self._remove_attempt(link, self._flow.attempts[attempt_id])
 
     def handle_tick(self, silent_link_ids: tuple[int, ...]) -> None:
         """Note the silent peers, and close the dialed links that neither end needs any more."""
@@ -220,6 +235,12 @@ class LinkTable:
                 and self._context.now_s - link.last_transfer_s > _MAX_UNUSED_S
             ):
                 self.close_link(link)
+
+    def _remove_attempt(self, link: Link, attempt: Attempt) -> None:
+        link.attempt_ids.remove(attempt.attempt_id)
+        attempt.link_ids = tuple(key for key in attempt.link_ids if key != link.link_id)
+        if not (attempt.record or attempt.link_ids):  # Nothing could tell it of its end.
+            self._flow.settle_attempts([attempt.attempt_id], "retry")
 
     def _may_release(self, attempt: Attempt) -> bool:
         """An attempt stays if this worker connects others, which would miss each other's result."""

@@ -11,7 +11,8 @@ from headrace.batch.sequence import SegmentPath
 from headrace.protocol.messages.peer import AttemptResult, Pause, PauseAttempts
 from headrace.worker.commands import SendToPeer
 from headrace.worker.context import RunContext
-from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.attempt import Attempt
+from headrace.worker.execution.attempts.dataflow import Dataflow
 
 
 class PauseTable:

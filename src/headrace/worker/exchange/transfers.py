@@ -23,7 +23,8 @@ from headrace.units import MIB
 from headrace.worker.commands import SendToPeer, SendTransfer
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import Credit, Link, LinkTable
-from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow, Destination
+from headrace.worker.execution.attempts.attempt import Attempt
+from headrace.worker.execution.attempts.dataflow import Dataflow, Destination
 from headrace.worker.execution.attempts.queue import MAX_SEGMENT_COUNT, SegmentQueue
 from headrace.worker.execution.pools.pool import Pool
 
@@ -31,6 +32,8 @@ _MAX_TRANSFER_BYTES = 16 * MIB
 _MAX_REQUESTS_PER_LINK = 16
 # Credit that a peer has sat on for this long no longer counts as rows that are on their way.
 _OVERDUE_CREDIT_S = 0.5
+# The share of the rows by which decoders may run ahead that stays, and the share in one offer.
+_KEPT_RUN_AHEAD_SHARE, _OFFERED_RUN_AHEAD_SHARE = 1 / 3, 1 / 8
 
 
 class Sender:
@@ -58,6 +61,17 @@ class Sender:
         kept_rows = min(kept_rows, int(capacity_rows / 2))
         return queue.row_count - max(queue.forwarded_rows, kept_rows)
 
+    def compute_offered_rows(self, stage_index: int) -> int:
+        """Return the surplus that is worth a transfer.
+
+        While decoders can run ahead, moving a burst of rows would only take CPU time from them.
+        """
+        surplus_rows = self.get_surplus_rows(stage_index)
+        if surplus_rows <= 0 or not (run_ahead_rows := self._get_run_ahead_rows(stage_index)):
+            return surplus_rows
+        surplus_rows -= int(_KEPT_RUN_AHEAD_SHARE * run_ahead_rows)
+        return surplus_rows - surplus_rows % math.ceil(_OFFERED_RUN_AHEAD_SHARE * run_ahead_rows)
+
     def request_credit(self) -> None:
         write_index = self._context.write_index
         for (worker_id, address, stage_index), outbox in self._flow.outboxes.items():
@@ -68,7 +82,7 @@ class Sender:
                 )
         # Inputs that wait for the first stage move by the coordinator's take-back instead.
         for stage_index in range(1, write_index):
-            if (surplus_rows := self.get_surplus_rows(stage_index)) > 0:
+            if (surplus_rows := self.compute_offered_rows(stage_index)) > 0:
                 queue = self._flow.queues[stage_index]
                 for peer in self._links.assigned_peers:
                     link = self._links.connect_peer(peer)
@@ -98,6 +112,8 @@ class Sender:
                 transfer.roles[attempt.attempt_id] = attempt.role
             if attempt.options:
                 transfer.options[attempt.attempt_id] = attempt.options
+            if attempt.table_mask != context.tree.table_mask:
+                transfer.table_masks[attempt.attempt_id] = attempt.table_mask
             if attempt.split_options and not segment.path:
                 transfer.split_options[attempt.attempt_id] = attempt.split_options
         transfer_id = context.generate_id()
@@ -117,8 +133,21 @@ class Sender:
             oversized_ids = [s.attempt_id for s in queue if s.size_bytes >= request.size_bytes]
             self._flow.settle_attempts(oversized_ids, refusal.failure)
 
+    def _get_run_ahead_rows(self, stage_index: int) -> float:
+        """Return 0 if its rows must leave at once, as after the start of the last part."""
+        pool = self._pools_by_index.get(stage_index)
+        if pool is None or pool.is_stalled or not (pool.call_limit and self._context.is_steady):
+            return 0.0
+        is_last = self._context.is_out_of_inputs and not any(p.queue for p in pool.earlier_pools)
+        return 0.0 if is_last else pool.queue.run_ahead_rows
+
     def _is_outbox_due(self, outbox: SegmentQueue) -> bool:
-        is_worker_busy = any(pool.queue for pool in self._pools if pool.runs_user_code)
+        is_steady = self._context.is_steady
+        is_worker_busy = any(
+            pool.queue or (is_steady and any(executor.tasks for executor in pool.executors))
+            for pool in self._pools
+            if pool.runs_user_code
+        )
         has_room = self._flow.get_fill_level(self._context.write_index) < 0.25
         return bool(outbox) and (outbox.is_result_due or not (is_worker_busy and has_room))
 
@@ -137,7 +166,8 @@ class Sender:
             return
         row_bytes = max(1.0, queue.size_bytes / max(1, queue.row_count))
         if not is_outbox:
-            rows = min(rows, max(queue.batch_rows, int(queue.window_rows / 16)))
+            step_rows = math.ceil(_OFFERED_RUN_AHEAD_SHARE * self._get_run_ahead_rows(stage_index))
+            rows = min(rows, max(queue.batch_rows, int(queue.window_rows / 16), step_rows))
         max_bytes = min(_MAX_TRANSFER_BYTES, self._flow.get_arena_limit() // 32)
         row_count = max(1, head.row_count, min(rows, int(max_bytes / row_bytes)))
         size_bytes = min(max_bytes, math.ceil(1.05 * row_count * row_bytes))
@@ -252,12 +282,16 @@ class Receiver:
                 attempt.hosts = transfer.hosts.get(segment.attempt_id)
                 attempt.role = transfer.roles.get(segment.attempt_id, "ordinary")
                 attempt.options = transfer.options.get(segment.attempt_id)
-                attempt.split_options = transfer.split_options.get(segment.attempt_id)
+                all_tables = self._context.tree.table_mask
+                attempt.table_mask = transfer.table_masks.get(segment.attempt_id, all_tables)
                 self._flow.add_attempt(attempt)
+            if split_options := transfer.split_options.get(segment.attempt_id):
+                attempt.split_options = split_options
             self._links.attach_attempt(link, attempt)
             link.last_transfer_s = self._context.now_s
         self._flow.queues[credit.request.stage_index].remote_fill.add(len(segments))
         self._flow.fill_block(credit.offset, credit.request.stage_index, segments)
+        self._links.finish_credit(link, transfer.credit_id)
 
     def _fill_deficit(self, pool: Pool, offering: list[Link], deficit_rows: int) -> None:
         if deficit_rows <= 0:

@@ -117,6 +117,11 @@ class GrantQueue:
                 request.size_bytes = min(request.size_bytes, GROWTH_STEP_BYTES)
         return total_bytes
 
+    def clear_request_size(self, executor_id: int, request_id: int) -> None:
+        for request in self.waiting:
+            if (request.executor.executor_id, request.request_id) == (executor_id, request_id):
+                request.size_bytes = 0
+
     def cancel_requests(self, executor: ExecutorState) -> None:
         executor.add_waiting_requests(-executor.waiting_count)
         if self._drain_request and self._drain_request.executor is executor:
@@ -149,8 +154,12 @@ class GrantQueue:
             request.has_drained_worker or now_s - request.since_s > _OVERDUE_S
             for request in requests
         )
+        self._flow.is_throttled = bool(requests)
+        # A sibling branch goes on, because its queued rows may hold the awaited memory.
+        pools = {request.pool for request in self.waiting or requests}
+        throttled_pools = pools.union(*(pool.earlier_pools for pool in pools))
         for pool in self._pools:
-            pool.is_throttled = bool(requests) and pool.stage_index <= requests[0].pool.stage_index
+            pool.is_throttled = pool in throttled_pools
 
     def _try_grant(self, request: MemoryRequest) -> bool:
         context, pool, executor = self._context, request.pool, request.executor
@@ -181,15 +190,14 @@ class GrantQueue:
         """
         ledger = self._context.ledger
         unreserved_bytes: float = ledger.available_bytes
-        expects_rows = False
-        for pool in self._pools:
-            if pool.stage_index >= requester.output_index and pool.executors:
-                expects_rows |= any(e.is_working and e.is_ready for e in pool.executors)
+        working_pools: set[Pool] = set()
+        for pool in requester.later_pools:
+            if any(executor.is_working and executor.is_ready for executor in pool.executors):
+                working_pools.add(pool)
+            if pool.executors and not working_pools.isdisjoint([pool, *pool.earlier_pools]):
                 heap_bytes = max(ledger.get_heap(e.executor_id) for e in pool.executors)
                 growth_bytes = max(0, pool.monitor.meter.peak_heap_bytes - heap_bytes)
-                unreserved_bytes -= expects_rows * (
-                    growth_bytes + pool.monitor.meter.output_row_bytes
-                )
+                unreserved_bytes -= growth_bytes + pool.monitor.meter.output_row_bytes
         return unreserved_bytes
 
     def _try_grant_block(self, request: MemoryRequest) -> bool:

@@ -8,7 +8,8 @@ from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB, format_size
 from headrace.worker.context import RunContext
-from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.attempt import Attempt
+from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.grants import MemoryRequest, measure_work
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool import Pool
@@ -159,7 +160,8 @@ class OversizeReporter:
     def _build_advice(self, request: MemoryRequest) -> str:
         advice, stage_index = "", request.executor.stage_index
         # A large object is read by the stage after fetch.
-        stages = self._context.stages[max(0, stage_index - 1) : stage_index + 1]
+        indexes = (*self._context.tree.get_ancestors(stage_index), stage_index)[-2:]
+        stages = [self._context.stages[index] for index in indexes]
         if request.kind == "file" or request.executor.sample.mapped_bytes >= MIB:
             advice = "; a memory-mapped file counts in full, so map or read only a range of it"
         elif any(stage.kind == "fetch" for stage in stages):
@@ -180,12 +182,16 @@ class OversizeReporter:
         for executor in self._executors:
             sizes[get_stage_name(executor)] += executor.measure_held_bytes(ledger)
         stage_name, size_bytes = sizes.most_common(1)[0]
+        subject, stages = f"stage {stage_name!r}", self._context.stages
+        if stages[0].is_implicit and stage_name == stages[0].name:
+            subject = "the process that copies the inputs to the branches"
+        remedy = ", or combine fewer pipelines" * (self._context.tree.table_count > 1)
         self._context.report_fault(
-            f"stage {stage_name!r} needs at least {format_size(size_bytes)}, which does not fit "
+            f"{subject} needs at least {format_size(size_bytes)}, which does not fit "
             f"beside the other stages in the worker's budget of "
             f"{format_size(ledger.budget_bytes)}, of which libraries, mapped files and the engine "
             f"take {format_size(ledger.budget_bytes - ledger.capacity_bytes)}. Raise the worker's "
-            f"memory. {_SPARSE_ALLOCATION_ADVICE}.",
+            f"memory{remedy}. {_SPARSE_ALLOCATION_ADVICE}.",
             request.pool.stage_index,
             "unfit",
         )

@@ -158,11 +158,13 @@ class MemoryReclaimer:
         return wait_s < deadline_s and self._awaits_peers(request)
 
     def _has_returning_offers(self) -> bool:
-        """Return whether peers await credit for a stage after one for which rows must leave."""
+        """Return whether rows must leave while peers await credit for no earlier stage."""
         queues, local_indexes = self._flow.queues, {pool.stage_index for pool in self._pools}
         return any(
-            queue and index not in local_indexes and any(q.offered_rows for q in queues[index:])
+            other.offered_rows and not self._context.tree.is_ancestor(other_index, index)
             for index, queue in enumerate(queues)
+            if queue and index not in local_indexes
+            for other_index, other in enumerate(queues)
         )
 
     def _awaits_peers(self, request: MemoryRequest) -> bool:
@@ -214,7 +216,7 @@ class MemoryReclaimer:
         if is_stale or 0 < shortfall_bytes <= ledger.provisional_bytes:
             return
         pool.monitor.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
-        if self._evict_cheapest(filter(self._is_unused, self._executors)):
+        if self._evict_cheapest(e for e in self._executors if self._is_unused(e, request)):
             return
         min_bytes = max(self._oversize.large_input_bytes, waiter.ready_heap_bytes)
         is_large = pool.runs_user_code and self._measure_growth(waiter) >= min_bytes
@@ -438,7 +440,7 @@ class MemoryReclaimer:
         def rank_loss(executor: ExecutorState) -> tuple[int, ...]:
             is_last, is_model = self._is_last(executor), self._is_model(executor)
             # On a loaded machine every stage starts as slowly as a model.
-            has_slots = self._supervision.get_pool(executor).layout.slot_count is not None
+            has_slots = self._has_slots(executor)
             return is_last, is_model, has_slots, -executor.oldest_position, executor.is_ready
 
         write_index = self._context.write_index
@@ -581,10 +583,18 @@ class MemoryReclaimer:
             return not pool.is_writer
         return not (pool.is_model or pool.find_dependent_attempts(executor))
 
-    def _is_unused(self, executor: ExecutorState) -> bool:
-        """Return whether it has no work, and its pool can spare it. A loaded model is used."""
+    def _has_slots(self, executor: ExecutorState) -> bool:
+        return self._supervision.get_pool(executor).layout.slot_count is not None
+
+    def _is_unused(self, executor: ExecutorState, request: MemoryRequest) -> bool:
+        """Return whether it has no work, and its pool can spare it. A loaded model is used.
+
+        For a slot that is still loading, only the executors with slots count as models.
+        """
         is_waiting = executor.waiting_count > 0 and not executor.is_ready
-        is_surplus = not self._is_last(executor) and (is_waiting or not self._is_model(executor))
+        is_slot_loading = self._has_slots(request.executor) and not request.executor.is_ready
+        is_model = self._has_slots(executor) if is_slot_loading else self._is_model(executor)
+        is_surplus = not self._is_last(executor) and (is_waiting or not is_model)
         return executor.is_spare or (executor.is_idle and is_surplus)
 
     def _measure_growth(self, executor: ExecutorState) -> int:

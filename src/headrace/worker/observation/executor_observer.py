@@ -4,7 +4,8 @@ import asyncio
 import os
 import re
 import zlib
-from collections.abc import Awaitable, Iterable
+from collections.abc import Awaitable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
 
@@ -27,6 +28,7 @@ from headrace.units import GIB
 from headrace.worker.observation.exemptions import Exemptions
 from headrace.worker.observation.file_reader import Stamp
 from headrace.worker.observation.run_observer import RunObserver, describe_file, describe_libraries
+from headrace.worker.observation.written_files import compute_path_id
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
 # A larger file that a source row names is hashed only once a second input reads it.
@@ -37,6 +39,7 @@ _SCRATCH_SUFFIXES = (".c", ".cpp", ".cu", ".h", ".hpp", ".i", ".o", ".s", ".log"
 
 
 class RunningInput(NamedTuple):
+    attempt_id: int
     input_id: str
     # Its URI and pickled source row are empty unless this worker holds its lease.
     uri: str
@@ -63,6 +66,7 @@ class _LoadedFile(NamedTuple):
     stamp: Stamp
     digest: asyncio.Future[str | None]
     is_writable: bool
+    relative_path: str
 
 
 class ExecutorObserver:
@@ -116,15 +120,15 @@ class ExecutorObserver:
             if offset < len(self._stages) and is_main_thread:
                 return None
             offset = self._user_offsets[0]
-        is_read = not call.flags & _WRITE_FLAGS
-        if not is_read and self.is_constructed:
-            return None
-        if is_read:  # Python reads a module's bytecode in place of its source, if it has any.
+        # Python reads a module's bytecode in place of its source, if it has any.
+        if not call.flags & _WRITE_FLAGS:
             call = call._replace(name=_BYTECODE_PATTERN.sub(rb"\1.py", call.name))
         path = os.fsdecode(call.path)
         if call.is_program and os.path.dirname(path) in os.get_exec_path():
             return None  # It is installed, like a library.
         if self._exemptions[offset].is_exempt(normal_path := os.path.normpath(path)):
+            if call.flags & _WRITE_FLAGS:  # It may be read through a symlink.
+                self._run.written_files.add_file((compute_path_id(normal_path),))
             return None
         name = os.path.normpath(os.fsdecode(call.name))
         name = name if call.directory == self._directory else normal_path
@@ -134,8 +138,14 @@ class ExecutorObserver:
         """Return True once the open may proceed, or False if the executor must be replaced."""
         if is_volatile(file.normal_path, self._stages[file.stage_offset].volatile_files):
             await self._check_volatile_file(file)
-        elif not file.is_read:
-            self._written_files[file.stage_offset, file.normal_path] = file
+            return True
+        if volatile_path := self._get_volatile_path(file):
+            await self._check_volatile_file(file, volatile_path)
+        if await self._is_write(file, inputs):
+            await self._run.record_write(file.path)
+        if not file.is_read:
+            if not self.is_constructed:
+                self._written_files[file.stage_offset, file.normal_path] = file
         elif not self.is_constructed:
             await self._load_file(file)
         elif loaded := self._find_loaded_file(file.normal_path):
@@ -149,9 +159,13 @@ class ExecutorObserver:
         indexes = range(self._first_index, self._first_index + len(self._stages))
         keys = [(index, name) for index in indexes for name in module_names]
         await self._wait_for_acceptance(
-            await self._files.run_call(partial(describe_libraries, keys))
+            await self._files.run_call(partial(describe_libraries, keys, self._run.job_paths))
         )
         return True
+
+    def record_task(self, segments: list[Segment]) -> None:
+        if self._user_offsets:
+            self._run.written_files.add_attempts({segment.attempt_id for segment in segments})
 
     def set_python_files(self, files: Iterable[OpenedFile]) -> None:
         self._python_keys = {(f.stage_offset, f.normal_path) for f in files if f.is_read}
@@ -212,6 +226,28 @@ class ExecutorObserver:
             self._run.end_construction(self._first_index + offset, has_failed=has_failed)
         self._has_voted = True
 
+    async def _is_write(self, file: OpenedFile, inputs: list[RunningInput]) -> bool:
+        """Return whether the file's later versions are the stage's own.
+
+        An open for update, as by SQLite, and an exclusive creation leave foreign content as it is.
+        After an open for appending, it is foreign for as long as it has the same stamp.
+        """
+        flags = file.flags
+        is_update = file.is_read and flags & (os.O_RDWR | os.O_CREAT)
+        if not (is_update or flags & (os.O_EXCL | os.O_APPEND)):
+            return not file.is_read
+        if not (stamp := await self._files.read_stamp(file.path)):
+            return bool(flags & os.O_CREAT)
+        observation = describe_file(self._first_index + file.stage_offset, file.name)
+        # Without the gate, the write may have happened already.
+        attempt_ids = [] if is_update else [item.attempt_id for item in inputs]
+        is_own = self._run.written_files.may_have_missed_write(stamp, attempt_ids)
+        if is_own or await self._run.is_scratch_file(file.path, observation, stamp, None):
+            return True
+        if flags & os.O_APPEND:
+            await self._run.record_append(file.path, stamp)
+        return False
+
     async def _load_file(self, file: OpenedFile) -> None:
         """Start the digest of a file, which runs beside the constructor."""
         loaded = self._loaded_files.get(key := (file.stage_offset, file.normal_path))
@@ -222,7 +258,8 @@ class ExecutorObserver:
         if stamp and (stamp.size_bytes or self._run.is_written_in_run(stamp)):
             digest = asyncio.ensure_future(self._files.compute_digest(file.path, stamp))
             is_writable = bool(file.flags & os.O_ACCMODE)
-            self._loaded_files[key] = _LoadedFile(file.path, stamp, digest, is_writable)
+            name = "" if os.path.isabs(file.name) else file.name
+            self._loaded_files[key] = _LoadedFile(file.path, stamp, digest, is_writable, name)
             if self._run.is_written_in_run(stamp):  # The constructor may delete it soon.
                 await self._wait_for_digest(digest)
 
@@ -253,7 +290,7 @@ class ExecutorObserver:
                 digest = digest if loaded.stamp.size_bytes else None
                 if not digest and role == "download":  # Another process was writing or touching it.
                     digest = await self._read_changing_digest(loaded.path)
-                files += [FileDigest(key[1], digest, role)] if digest else []
+                files += [FileDigest(key[1], digest, role, loaded.relative_path)] if digest else []
         # A later construction may read these, as it does with a warm cache.
         listed_paths = {file.path for file in files}
         for key, file in list(self._written_files.items()):
@@ -267,7 +304,9 @@ class ExecutorObserver:
     async def _check_call_file(self, file: OpenedFile, inputs: list[RunningInput]) -> None:
         observation = describe_file(self._first_index + file.stage_offset, file.name)
         readers = _compute_checksums(item.input_id for item in inputs)
-        observation = replace(observation, readers=readers)
+        observation = replace(
+            observation, readers=readers, volatile_path=self._get_volatile_path(file)
+        )
         if not self._run.has_files_of_other_inputs(observation):
             self._first_files.setdefault(observation.key, observation)
         is_recordable = self._run.can_record(observation)
@@ -280,19 +319,23 @@ class ExecutorObserver:
             observation = self._run.narrow_readers(observation)
             if observation.readers or not self._run.can_record(observation):
                 return
-        if not (digest := await self._read_digest(file.path, observation)):
+        if not (digest := await self._read_digest(file.path, observation, inputs)):
             return
-        if self._run.get_known_value(observation.key) not in (None, digest):
+        if self._run.has_changed(observation.key, digest):
             # Only an input that gets a new outcome may have changed with its file.
             readers = _compute_checksums(item.input_id for item in inputs if not item.is_canary)
             observation = replace(observation, readers=readers)
         await self._wait_for_acceptance([replace(observation, value=digest)])
 
-    async def _read_digest(self, path: str, observation: Observation) -> str | None:
+    async def _read_digest(
+        self, path: str, observation: Observation, inputs: list[RunningInput]
+    ) -> str | None:
         """Return None for a scratch file, and for one that is missing or unreadable."""
         stamp = await self._files.read_stamp(path)
-        if not stamp or self._run.is_scratch_file(observation, stamp):
-            return None
+        attempt_ids = [item.attempt_id for item in inputs]
+        with self._count_acceptance_wait():
+            if not stamp or await self._run.is_scratch_file(path, observation, stamp, attempt_ids):
+                return None
         digest = await self._wait_for_digest(self._files.compute_digest(path, stamp))
         return digest or await self._read_changing_digest(path)
 
@@ -303,9 +346,14 @@ class ExecutorObserver:
             return None
         return await self._wait_for_digest(self._files.compute_unchecked_digest(path, stamp))
 
-    async def _check_volatile_file(self, file: OpenedFile) -> None:
+    def _get_volatile_path(self, file: OpenedFile) -> str:
+        """Return the `Observation.volatile_path` of `file`."""
+        patterns = self._stages[file.stage_offset].partly_volatile_files
+        return file.normal_path if is_volatile(file.normal_path, patterns) else ""
+
+    async def _check_volatile_file(self, file: OpenedFile, volatile_path: str = "") -> None:
         observation = describe_file(self._first_index + file.stage_offset, file.name)
-        observation = replace(observation, kind="volatile", name="")
+        observation = replace(observation, kind="volatile", name="", volatile_path=volatile_path)
         if file.is_read and self._run.needs_volatile_file(observation.key):
             stamp = await self._files.read_stamp(file.path)
             value = f"{stamp.size_bytes} {stamp.modified_ns}" if stamp else ""
@@ -319,9 +367,14 @@ class ExecutorObserver:
             self._digest_wait_count -= 1
 
     async def _wait_for_acceptance(self, observations: list[Observation]) -> None:
+        with self._count_acceptance_wait():
+            await self._run.wait_for_acceptance(observations)
+
+    @contextmanager
+    def _count_acceptance_wait(self) -> Iterator[None]:
         self._acceptance_wait_count += 1
         try:
-            await self._run.wait_for_acceptance(observations)
+            yield
         finally:
             self._acceptance_wait_count -= 1
 

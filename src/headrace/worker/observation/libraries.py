@@ -4,6 +4,7 @@ import functools
 import os
 import re
 import sys
+from collections.abc import Sequence
 from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
@@ -56,12 +57,15 @@ class _Directory:
         return b""
 
 
-def find_library(module_name: str) -> Library | None:
-    """Return the module's distribution or, if it has none, the digest of its source."""
+def find_library(module_name: str, job_paths: Sequence[str] = ()) -> Library | None:
+    """Return the module's distribution or, if it has none, the digest of its source.
+
+    `job_paths` are the directories of the job's requirements.
+    """
     if module_name == "headrace":  # It may have been upgraded under the running worker.
         return Library(module_name, f"source {read_installed_release()}")
     relative_path = module_name.replace(".", "/")
-    for directory in _list_directories():
+    for directory in _list_directories(job_paths):
         with suppress(OSError):
             if path := _find_module(directory.path / relative_path):
                 owner = directory.find_owner(str(path.relative_to(directory.path)))
@@ -89,10 +93,10 @@ def _find_module(path: Path) -> Path | None:
     return next(filter(Path.exists, map(path.with_suffix, EXTENSION_SUFFIXES)), None)
 
 
-def _list_directories() -> list[_Directory]:
+def _list_directories(job_paths: Sequence[str] = ()) -> list[_Directory]:
     directories = []
     # Executors have the same search path, without the directory of the worker's own script.
-    for path in sys.path[not sys.flags.safe_path :]:
+    for path in [*job_paths, *sys.path[not sys.flags.safe_path :]]:
         with suppress(OSError):
             if path != os.path.dirname(os.__file__):
                 directories.append(

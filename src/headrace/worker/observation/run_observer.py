@@ -5,8 +5,8 @@ import hashlib
 import os
 import re
 import time
-from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Coroutine, Iterable
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -17,16 +17,24 @@ from headrace.protocol.messages.observation import (
     GATE_CONSTRUCTION,
     MAX_INPUT_FILE_COUNT,
     PYTHON_CONSTRUCTION,
+    FileIds,
     Observation,
     ObservationKey,
     get_file_limit,
 )
 from headrace.worker.observation.file_reader import FileReader, Stamp
 from headrace.worker.observation.libraries import find_library
+from headrace.worker.observation.written_files import (
+    WrittenFiles,
+    compute_path_id,
+    derive_append_ids,
+    read_file_ids,
+)
 
 _MAX_RECENT_FILE_COUNT = 4096
 # The second restart is for a new executor that begins with a retry of the same input.
 _MAX_RESTART_COUNT = 2
+_MAX_REWRITTEN_FILE_COUNT = 64
 # In the Hugging Face cache, the path of a file depends on the machine and on the commit.
 _SNAPSHOT_PATTERN = re.compile(r".*/(models--[^/]+/)snapshots/[^/]+/")
 
@@ -38,10 +46,12 @@ def describe_file(stage_index: int, name: str) -> Observation:
     return Observation(stage_index, "file", identifier, name)
 
 
-def describe_libraries(keys: Iterable[tuple[int, str]]) -> list[Observation]:
+def describe_libraries(
+    keys: Iterable[tuple[int, str]], job_paths: Sequence[str]
+) -> list[Observation]:
     """Return the observation of each stage index and module name that has a library. It blocks."""
     keys = list(keys)
-    libraries = {name: find_library(name) for name in {name for _, name in keys}}
+    libraries = {name: find_library(name, job_paths) for name in {name for _, name in keys}}
     return [
         Observation(stage_index, "library", name, *library)
         for stage_index, name in keys
@@ -56,6 +66,7 @@ class RunObserver:
         construct_stage: Starts an executor of the stage with that index, if it fits at once.
         start_task: Runs a coroutine until it ends or the run stops.
         is_gated: Whether this worker also sees the opens of native code and subprocesses.
+        job_paths: The directories of the job's requirements.
     """
 
     def __init__(
@@ -66,10 +77,13 @@ class RunObserver:
         start_task: Callable[[Coroutine[Any, Any, None]], object],
         *,
         is_gated: bool,
+        job_paths: Sequence[str] = (),
     ) -> None:
+        self.job_paths = job_paths
         self.run = run
         self.is_gated = is_gated
         self.files = FileReader()
+        self.written_files = WrittenFiles(is_gated=is_gated)
         self._send_message = send_message
         self._construct_stage = construct_stage
         self._start_task = start_task
@@ -77,6 +91,8 @@ class RunObserver:
         self._accepted: dict[ObservationKey, Observation] = {}
         # The accepted observations, and those of the table's record that none has replaced.
         self._known: dict[ObservationKey, Observation] = {}
+        # Tables that share a stage may have recorded different contents of one file.
+        self._recorded_values: set[tuple[ObservationKey, str]] = set()
         # The known files by stage index and limit.
         self._file_counts: Counter[tuple[int, int]] = Counter()
         # By stage index: the readers of each known file that has any.
@@ -90,19 +106,65 @@ class RunObserver:
         self._recent_readers: OrderedDict[ObservationKey, frozenset[int]] = OrderedDict()
         # By stage index: how many executors have yet to report their construction.
         self._construction_counts: Counter[int] = Counter()
+        # By file: whether another worker's stages have written it, until that is answered.
+        self._write_queries: dict[FileIds, asyncio.Future[bool]] = {}
+        # Path ids of scratch files: those that calls have read lately, those of them that calls
+        # have then written again, and what the job's earlier workers have reported as such.
+        self._read_scratch_ids: deque[int] = deque(maxlen=_MAX_REWRITTEN_FILE_COUNT)
+        self._rewritten_ids: set[int] = set()
+        self._inherited_ids: set[int] = set()
+        # Versions of files that this worker's stages have opened for appending, but not written.
+        self._foreign_stamps: deque[Stamp] = deque(maxlen=_MAX_REWRITTEN_FILE_COUNT)
         self._updated = asyncio.Event()
 
     def is_written_in_run(self, stamp: Stamp) -> bool:
         return stamp.changed_ns >= self._start_ns
 
-    def is_scratch_file(self, observation: Observation, stamp: Stamp) -> bool:
-        """Return whether a file of a call is unknown, and is empty or was written in the run."""
+    async def is_scratch_file(
+        self, path: str, observation: Observation, stamp: Stamp, attempt_ids: Iterable[int] | None
+    ) -> bool:
+        """Return whether a file of a call is unknown, and is empty or the job's own output.
+
+        `attempt_ids` are those that open it. It is None for a vote, which starts no write query,
+        because that would cost a message per pair of workers.
+        """
         if observation.key in self._known or _SNAPSHOT_PATTERN.match(observation.name):
             return False
-        return not stamp.size_bytes or self.is_written_in_run(stamp)
+        path_id = compute_path_id(os.path.normpath(path))
+        is_scratch = not stamp.size_bytes or path_id in self._inherited_ids
+        if not is_scratch and self.is_written_in_run(stamp):
+            is_scratch = (
+                self.written_files.has_file((path_id,))
+                or self.written_files.may_have_missed_write(stamp, attempt_ids or ())
+                or await self._find_writer(path, stamp, asks_workers=attempt_ids is not None)
+            )
+        if is_scratch and attempt_ids is not None:
+            self._read_scratch_ids.append(path_id)
+        # The file may have become known meanwhile.
+        return is_scratch and observation.key not in self._known
+
+    async def record_write(self, path: str) -> None:
+        path_id = compute_path_id(os.path.normpath(path))
+        self.written_files.add_file((path_id,))  # Without the gate, reads do not wait.
+        is_new = path_id in self._read_scratch_ids and path_id not in self._rewritten_ids
+        if is_new and len(self._rewritten_ids) < _MAX_REWRITTEN_FILE_COUNT:
+            self._rewritten_ids.add(path_id)
+            self._send_report(rewritten_ids=[path_id])
+        self.written_files.add_file(await self.files.run_call(partial(read_file_ids, path)))
+
+    async def record_append(self, path: str, stamp: Stamp) -> None:
+        """Take an open for appending to a file that this worker's stages have not written."""
+        self._foreign_stamps.append(stamp)
+        file_ids = await self.files.run_call(partial(read_file_ids, path))
+        self.written_files.add_file(derive_append_ids(file_ids))
 
     def get_known_value(self, key: ObservationKey) -> str | None:
         return self._known[key].value if key in self._known else None
+
+    def has_changed(self, key: ObservationKey, value: str) -> bool:
+        """Return whether `key` is known, and neither the job nor any table has `value` for it."""
+        is_recorded = (key, value) in self._recorded_values
+        return not is_recorded and self.get_known_value(key) not in (None, value)
 
     def can_record(self, observation: Observation) -> bool:
         """Return whether `observation` is known, or the table has room for it."""
@@ -173,9 +235,13 @@ class RunObserver:
         observed += self._volatile_files.values()
         if observed or self._accepted:
             self._send_report(observed=observed, accepted=list(self._accepted.values()))
+        rewritten_ids = [*self._inherited_ids, *self._rewritten_ids]
+        if self._write_queries or rewritten_ids:
+            self._send_report(write_queries=list(self._write_queries), rewritten_ids=rewritten_ids)
 
     def handle_update(self, update: UpdateObservations) -> None:
         for observation in update.recorded:
+            self._recorded_values.add((observation.key, observation.value))
             if observation.key not in self._accepted:
                 self._set_known(observation)
         for observation in update.accepted:
@@ -185,6 +251,26 @@ class RunObserver:
         self._updated = asyncio.Event()
         if queries := [query for query in update.queries if not self._will_report(query)]:
             self._start_task(self._answer_queries(queries))
+        if update.rewritten_ids:
+            self._inherited_ids = set(update.rewritten_ids)
+        for file_ids, is_written in update.write_answers:
+            if future := self._write_queries.pop(file_ids, None):
+                future.set_result(is_written)
+        if answers := [(key, self.written_files.has_file(key)) for key in update.write_queries]:
+            self._send_report(write_answers=answers)
+
+    async def _find_writer(self, path: str, stamp: Stamp, *, asks_workers: bool) -> bool:
+        """Return whether a stage has written the file under any path."""
+        file_ids = await self.files.run_call(partial(read_file_ids, path))
+        if stamp not in self._foreign_stamps:
+            file_ids += derive_append_ids(file_ids)
+        if asks_workers and not self.written_files.has_file(file_ids):
+            if file_ids not in self._write_queries:
+                self._write_queries[file_ids] = asyncio.get_running_loop().create_future()
+                self._send_report(write_queries=[file_ids])
+            if await asyncio.shield(self._write_queries[file_ids]):
+                self.written_files.add_file(file_ids)
+        return self.written_files.has_file(file_ids)
 
     def _set_known(self, observation: Observation) -> None:
         if observation.kind == "file":
@@ -220,13 +306,13 @@ class RunObserver:
         modules = [
             (item.stage_index, item.identifier) for item in queries if item.kind == "library"
         ]
-        observed = await self.files.run_call(partial(describe_libraries, modules))
+        observed = await self.files.run_call(partial(describe_libraries, modules, self.job_paths))
         for query in queries:
             if query.kind == "file":
-                stamp = await self.files.read_stamp(query.name)
-                if not stamp or self.is_scratch_file(query, stamp):
+                stamp = await self.files.read_stamp(path := os.path.abspath(query.name))
+                if not stamp or await self.is_scratch_file(path, query, stamp, None):
                     continue
-                if digest := await self.files.compute_digest(query.name, stamp):
+                if digest := await self.files.compute_digest(path, stamp):
                     observed.append(replace(query, value=digest, readers=None))
         unknown_keys = {item.key for item in queries} - {item.key for item in observed}
         self._send_report(observed=observed, abstentions=sorted(unknown_keys))

@@ -1,5 +1,7 @@
 """Exponentially weighted measurements."""
 
+from headrace.worker.events import TICK_INTERVAL_S
+
 
 class RateMeter:
     """The recent rate of a counted quantity, per second."""
@@ -12,7 +14,14 @@ class RateMeter:
         self.rate += amount / self._time_constant_s
 
     def decay(self, elapsed_s: float) -> None:
-        self.rate *= max(0.0, 1 - elapsed_s / self._time_constant_s)
+        self.rate *= (1 - TICK_INTERVAL_S / self._time_constant_s) ** (elapsed_s / TICK_INTERVAL_S)
+
+    def record_interval(self, amount: float, elapsed_s: float) -> None:
+        """Decay, and add an `amount` that has accrued evenly during `elapsed_s`."""
+        interval_rate = amount / elapsed_s if elapsed_s else 0.0
+        self.rate -= interval_rate
+        self.decay(elapsed_s)
+        self.rate += interval_rate
 
 
 class WeightedMean:

@@ -7,7 +7,7 @@ from headrace.units import MIB
 from headrace.worker.planning.averages import WeightedMean
 from headrace.worker.planning.batches import MAX_BATCH_ROWS, CallCost
 
-# What a new executor is charged until its first measurement.
+# The least that a new executor is charged until its first measurement.
 START_HEAP_BYTES = 24 * MIB
 # Costs are averaged over several tasks of every executor, and still follow a change of inputs.
 _TIME_CONSTANT_S = 3.0

@@ -22,6 +22,7 @@ from headrace.protocol.messages.executor import (
     SupervisorMessage,
     TaskDone,
 )
+from headrace.protocol.messages.job import TableTarget
 from headrace.protocol.status_cell import StatusCell
 from headrace.protocol.transport.endpoints import Connection, adopt_socket
 from headrace.worker.commands import StartExecutor
@@ -112,15 +113,20 @@ class ExecutorHost:
             process.close()
 
     def send_message(self, message: SupervisorMessage) -> None:
-        if type(message) is RunTask and _HAS_FIXED_THREADS:
-            message = replace(message, thread_count=0)
+        if type(message) is RunTask:
+            self._observer.record_task(message.segments)
+            if _HAS_FIXED_THREADS:
+                message = replace(message, thread_count=0)
         if self._connection is not None:
             self._connection.send(message)
 
-    def configure_writer(self, epoch: int, schema: str | None) -> None:
+    def configure_writer(self, tables: list[TableTarget]) -> None:
         if self._config.stages[0].kind == "write":
-            self._config = replace(self._config, epoch=epoch, schema=schema)
+            self._config = replace(self._config, tables=tables)
             self.send_message(self._config)
+
+    def find_stage_offset(self, stage_name: str) -> int | None:
+        return next((i for i, s in enumerate(self._config.stages) if s.name == stage_name), None)
 
     def kill_process(self) -> None:
         self._is_killed = True
@@ -143,6 +149,7 @@ class ExecutorHost:
             is_overrunning=process.is_overrunning,
             external_bytes=process.get_external_bytes(),
             awaits_agreement=self._observer.is_waiting,
+            returned_offsets=self.status.take_returns(len(self._config.stages)),
         )
 
     def sample_growth(self, process: ExecutorProcess) -> None:

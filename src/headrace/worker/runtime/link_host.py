@@ -87,5 +87,5 @@ class LinkHost:
         link_id = self._link_ids[connection] = next(self._next_link_ids)
         self._connections[link_id] = connection
         connection.handler = self
-        connection.tolerate_partitions()
+        connection.tolerate_network_partitions()
         self._post_event(LinkOpened(link_id, dialed_worker_id))

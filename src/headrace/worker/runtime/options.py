@@ -1,6 +1,7 @@
 """The settings of a worker process."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
@@ -32,12 +33,22 @@ class WorkerOptions:
     scratch_limit_bytes: int | None = None
     # From SIGTERM to the exit.
     drain_timeout_s: float = DEFAULT_DRAIN_TIMEOUT_S
+    # The worker drains after this long without work.
+    idle_timeout_s: float = math.inf
+    # For a supervisor of a split worker: the `IdleClock` that it shares with the others, and the
+    # CPUs to which its parent pins it.
+    idle_clock_fd: int | None = None
+    cpu_ids: Sequence[int] = ()
 
     def __post_init__(self) -> None:
         if self.memory_bytes < MINIMUM_MEMORY_BYTES:
             raise ConfigurationError(
                 f"a memory budget of {format_size(self.memory_bytes)} is too small to start a "
                 f"worker, which needs at least {format_size(MINIMUM_MEMORY_BYTES)}"
+            )
+        if not self.idle_timeout_s > 0:
+            raise ConfigurationError(
+                f"--idle-timeout must be a positive number of seconds, not {self.idle_timeout_s:g}"
             )
         if not 0 <= self.drain_timeout_s < math.inf:
             raise ConfigurationError(

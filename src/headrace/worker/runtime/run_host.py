@@ -5,6 +5,7 @@ import contextlib
 import secrets
 import shutil
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
@@ -16,11 +17,14 @@ from headrace.memory.shared import SharedMemory
 from headrace.protocol.messages.control import CANARY_ROLES, Register, StartRun, WorkerMessage
 from headrace.protocol.messages.executor import Configure
 from headrace.protocol.messages.job import WorkerSpec
-from headrace.protocol.status_cell import StatusCell
+from headrace.protocol.messages.profile import ReportProfile, StartProfile
+from headrace.protocol.stage_tree import StageTree, iterate_tables
+from headrace.protocol.status_cell import IDLE, StatusCell
 from headrace.protocol.transport.security import Security
 from headrace.worker import commands, events
 from headrace.worker.observation.executor_observer import ExecutorObserver, RunningInput
 from headrace.worker.observation.run_observer import RunObserver
+from headrace.worker.profiling.profiler import ProfileTarget, StageProfiler
 from headrace.worker.runtime.executor_host import ExecutorHost, build_environment
 from headrace.worker.runtime.link_host import LinkHost
 from headrace.worker.state import WorkerState
@@ -53,7 +57,12 @@ class WorkerResources:
 
 class RunHost:
     def __init__(
-        self, resources: WorkerResources, run: StartRun, directory: Path, exempt_paths: list[str]
+        self,
+        resources: WorkerResources,
+        run: StartRun,
+        directory: Path,
+        exempt_paths: list[str],
+        job_paths: list[str],
     ) -> None:
         self.run = run
         self.directory = directory
@@ -75,12 +84,23 @@ class RunHost:
             lambda index: self.post_event(events.ConstructionRequested(index)),
             start_task,
             is_gated=resources.fork_server.is_gated,
+            job_paths=job_paths,
         )
-        self._is_stopped = False
+        self._profiler = StageProfiler(
+            resources.spec.worker_id,
+            resources.fork_server,
+            directory,
+            self._list_profile_targets,
+            self._reserve_profiler_memory,
+        )
+        self._profile_tasks: set[asyncio.Task[None]] = set()
+        self._profiler_bytes = 0
+        self._is_stopped = self._has_granted_mapping = False
         self._is_heap_poll_scheduled = self._is_sampling_scheduled = False
         self._cpu_s = time.thread_time()
-        self._post_tick()
-        self._spawn_task(self._tick_forever(), self._cancellable_tasks)
+        self._tick_timer: asyncio.TimerHandle | None = None
+        self._tick_interval_s = 0.0
+        self._handle_tick_timer()
 
     def post_event(self, event: events.Event) -> None:
         self._pending_events.append(event)
@@ -94,18 +114,29 @@ class RunHost:
         self.run = self.observer.run = run
         self.observer.repeat_reports()
         for executor in self._executors.values():
-            executor.configure_writer(run.epoch, run.schema)
+            executor.configure_writer(run.tables)
         self.post_event(run)
+
+    def start_profile(self, request: StartProfile) -> None:
+        async def report_profile() -> None:
+            result = await self._profiler.record_profile(request)
+            self._resources.send_to_coordinator(ReportProfile(request.request_id, result))
+
+        self._spawn_task(report_profile(), self._profile_tasks)
 
     async def stop(self) -> None:
         """Discard all work, and return when nothing uses the arena any more."""
         self._is_stopped = True
+        if self._tick_timer:
+            self._tick_timer.cancel()
         self.links.close_all_links()
         for task in self._cancellable_tasks:
             task.cancel()
         for executor in self._executors.values():
             executor.kill_process()
-        await asyncio.gather(*self._executor_tasks)
+        for task in self._profile_tasks:
+            self._loop.call_soon(task.cancel)  # It must have started, or it would send no report.
+        await asyncio.gather(*self._executor_tasks, *self._profile_tasks)
         self.observer.files.close()
         self._resources.memory.release_arena()
 
@@ -120,9 +151,14 @@ class RunHost:
             batch.insert(0, measured)
         for command in self.state.handle_events(batch, time.monotonic()):
             self._execute_command(command)
+        if self.state.tick_interval_s < self._tick_interval_s:
+            self._schedule_tick()
         if self.state.is_waiting_for_memory and not self._is_heap_poll_scheduled:
             self._is_heap_poll_scheduled = True
             self._loop.call_later(_HEAP_POLL_INTERVAL_S, self._poll_heaps)
+        if self._has_granted_mapping:
+            self._has_granted_mapping = False
+            self._post_reserved_mappings()
 
     def _execute_command(self, command: commands.Command) -> None:
         match command:
@@ -134,6 +170,7 @@ class RunHost:
                 self.links.send_transfer(command)
             case commands.GrantAllocation():
                 if process := self._executors[command.executor_id].process:
+                    self._has_granted_mapping |= process.is_mapping_request(command.request_id)
                     process.grant_request(command.request_id)
                     self._schedule_sampling(process)
             case commands.OvercommitExecutor():
@@ -168,6 +205,7 @@ class RunHost:
         status = StatusCell(resources.memory.view, status_offset)
         first_index = [stage.name for stage in self.run.stages].index(command.stages[0].name)
         observer = ExecutorObserver(self.observer, command.stages, first_index, self._exempt_paths)
+        table_mask = StageTree(self.run.stages).get_table_mask(first_index)
         config = Configure(
             stages=command.stages,
             status_offset=status_offset,
@@ -176,9 +214,7 @@ class RunHost:
             scratch_limit_bytes=resources.scratch_limit_bytes,
             budget_bytes=resources.spec.memory_bytes,
             job_id=self.run.job_id,
-            table_uri=self.run.table_uri,
-            epoch=self.run.epoch,
-            schema=self.run.schema,
+            tables=[self.run.tables[index] for index in iterate_tables(table_mask)],
             is_background=command.is_background,
             reports_imports=command.stages[0].kind not in ("fetch", "write"),
             reports_opens=observer.observes_files and not self.observer.is_gated,
@@ -203,13 +239,49 @@ class RunHost:
         inputs = []
         for input_id, attempt in self.state.list_running_attempts(executor_id, attempt_id):
             uri, row = (attempt.record.uri, attempt.record.row) if attempt.record else ("", b"")
-            inputs.append(RunningInput(input_id, uri, row, attempt.role in CANARY_ROLES))
+            is_canary = attempt.role in CANARY_ROLES
+            inputs.append(RunningInput(attempt.attempt_id, input_id, uri, row, is_canary))
         return inputs
 
-    async def _tick_forever(self) -> None:
-        while True:
-            await asyncio.sleep(events.TICK_INTERVAL_S)
-            self._post_tick()
+    def _list_profile_targets(self, stage_name: str) -> list[ProfileTarget]:
+        """Return the executors that are in the stage, or else those that are busy, or else all."""
+        targets: dict[tuple[bool, bool], list[ProfileTarget]] = defaultdict(list)
+        for executor in self._executors.values():
+            if executor.process and (offset := executor.find_stage_offset(stage_name)) is not None:
+                activity = executor.status.read_status().activity
+                rank = activity == offset, activity != IDLE
+                targets[rank].append(ProfileTarget(executor.process, offset))
+        return targets[max(targets, default=(False, False))]
+
+    def _reserve_profiler_memory(self, size_bytes: int) -> bool:
+        """The bytes count as unpolled, which can delay a grant but changes no plan or verdict."""
+        if size_bytes > self._profiler_bytes:
+            self.post_event(self._measure_memory({}))
+            if size_bytes - self._profiler_bytes > self.state.ledger.available_bytes:
+                return False
+        if size_bytes and self.state.is_waiting_for_memory:
+            return False
+        if size_bytes != self._profiler_bytes:
+            self._profiler_bytes = size_bytes
+            self.post_event(self._measure_memory({}))
+        return True
+
+    def _post_reserved_mappings(self) -> None:
+        """Call it after a batch's last command, which the resulting commands must not precede."""
+        for executor_id, host in self._executors.items():
+            for request_id in host.process.list_reserved_requests() if host.process else ():
+                self._pending_events.append(events.MappingReserved(executor_id, request_id))
+        self._process_events()
+
+    def _schedule_tick(self) -> None:
+        if self._tick_timer:
+            self._tick_timer.cancel()
+        self._tick_interval_s = self.state.tick_interval_s
+        self._tick_timer = self._loop.call_later(self._tick_interval_s, self._handle_tick_timer)
+
+    def _handle_tick_timer(self) -> None:
+        self._post_tick()
+        self._schedule_tick()
 
     def _post_tick(self) -> None:
         samples = {
@@ -221,7 +293,8 @@ class RunHost:
         previous_cpu_s, self._cpu_s = self._cpu_s, time.thread_time()
         silent_ids = self.links.list_silent_links()
         cpu_s = self._cpu_s - previous_cpu_s
-        self.post_event(events.Tick(overhead_bytes, samples, silent_ids, cpu_s))
+        inherited_bytes = self._resources.fork_server.get_inherited_bytes()
+        self.post_event(events.Tick(overhead_bytes, samples, silent_ids, cpu_s, inherited_bytes))
         if self.state.is_waiting_for_memory and any(s.is_heap_stale for s in samples.values()):
             self._resources.fork_server.expedite_poll()
         for executor in self._executors.values():
@@ -259,7 +332,7 @@ class RunHost:
         server = self._resources.fork_server
         return events.MemoryMeasured(
             server.measure_overhead(),
-            server.get_unpolled_bytes(),
+            server.get_unpolled_bytes() + self._profiler_bytes,
             heap_bytes,
             server.get_headroom(),
         )

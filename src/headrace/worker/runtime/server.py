@@ -6,6 +6,7 @@ import gc
 import io
 import ipaddress
 import logging
+import math
 import secrets
 import shutil
 import signal
@@ -23,18 +24,25 @@ from headrace.executor.process.launcher import ForkServer
 from headrace.libc import set_malloc_thresholds
 from headrace.memory.shared import SharedMemory
 from headrace.protocol.messages import control
+from headrace.protocol.messages.code import FactoryChunk, FetchModules, GetModules
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.messages.peer import PeerMessage
-from headrace.protocol.messages.requests import LeaseNotice, Term
-from headrace.protocol.release import get_release
+from headrace.protocol.messages.profile import ReportProfile, StartProfile
+from headrace.protocol.messages.requests import AwaitUpgrade, LeaseNotice, Term
+from headrace.protocol.release import get_release, has_other_release_installed
 from headrace.protocol.transport.address import format_address, parse_address, split_addresses
 from headrace.protocol.transport.endpoints import Connection, listen
 from headrace.protocol.transport.failover import connect_to_any, leave_when_superseded
-from headrace.protocol.transport.module_relay import FetchModules, GetModules, ModuleCache
-from headrace.protocol.transport.start_encoder import FactoryChunk, FactorySpool
+from headrace.protocol.transport.module_relay import ModuleCache
+from headrace.protocol.transport.start_encoder import FactorySpool
+from headrace.protocol.version import get_protocol_version
+from headrace.storage.uri import redact_text
 from headrace.units import MIB
 from headrace.worker import events
+from headrace.worker.environments.manager import EnvironmentManager, InstallationError
 from headrace.worker.observation.exemptions import list_exempt_paths
+from headrace.worker.observation.survey import answer_survey
+from headrace.worker.runtime.idle_clock import IdleClock
 from headrace.worker.runtime.link_host import LinkHost
 from headrace.worker.runtime.options import WorkerOptions
 from headrace.worker.runtime.run_host import RunHost, WorkerResources
@@ -52,11 +60,14 @@ _Message = control.CoordinatorMessage | Term | LeaseNotice | FactoryChunk | Fetc
 
 
 def run_worker(options: WorkerOptions) -> None:
-    """Run a worker until SIGINT, or until it has drained after SIGTERM."""
+    """Run a worker until SIGINT, or until it has drained after SIGTERM or its idle timeout."""
     # glibc would otherwise raise its thresholds, and keep the memory of large manifest rows.
     set_malloc_thresholds(2 * MIB)
     with create_scratch_directory(options.scratch_directory) as scratch_directory:
         uvloop.run(_WorkerServer(options, scratch_directory).serve())
+        # A signal to the process group of a split worker arrives a second time, from the parent.
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(signal_number, signal.SIG_IGN)
 
 
 class _PeerAcceptor:
@@ -67,7 +78,9 @@ class _PeerAcceptor:
         self.links: LinkHost | None = None
 
     def handle_message(self, connection: Connection, message: PeerMessage | GetModules) -> None:
-        if isinstance(message, GetModules):
+        if connection.has_other_protocol:
+            connection.close()
+        elif isinstance(message, GetModules):
             self._modules.serve_request(connection, message)
         elif self.links is None:
             connection.close()
@@ -93,6 +106,7 @@ class _WorkerServer:
         self._coordinator_address = self._addresses[0]
         self._term = Term()
         self._probes: list[asyncio.Task[None]] = []
+        self._surveys: list[asyncio.Task[None]] = []
         # A connection marks its own end.
         self._inbox: asyncio.Queue[control.CoordinatorMessage | FetchModules | Connection] = (
             asyncio.Queue()
@@ -100,6 +114,8 @@ class _WorkerServer:
         # Runs from `LeaveRun` until the run is stopped.
         self._move: asyncio.Task[None] | None = None
         self._host: RunHost | None = None
+        # The latest that has arrived, unless a later message in the inbox ends it.
+        self._assigned_run: control.StartRun | None = None
         self._drain_requested = asyncio.Event()
 
     async def serve(self) -> None:
@@ -119,6 +135,8 @@ class _WorkerServer:
         is_gated = self._options.memory_enforcement == "gate"
         entry_point = "headrace.executor.process.main:run_executor"
         forker = ForkServer(entry_point, memory.fd, self._options.memory_bytes, is_gated=is_gated)
+        directory = self._scratch_directory / "environments"
+        self._environments = EnvironmentManager(forker, self._options, directory)
         with contextlib.closing(forker):
             tasks: list[asyncio.Future[Any]] = [
                 loop.create_task(interrupted.wait()),
@@ -127,12 +145,15 @@ class _WorkerServer:
                 loop.create_task(self._drain_on_request()),
                 crashed,
             ]
+            if self._options.idle_timeout_s < math.inf:
+                tasks.append(loop.create_task(self._drain_when_idle(forker)))
             done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            for task in (*pending, *self._probes):
+            for task in (*pending, *self._probes, *self._surveys):
                 task.cancel()
             if self._connection is not None:
                 self._connection.close()
             await self._stop_run()
+            await self._environments.reset_activation()
             done.pop().result()
 
     def handle_message(self, connection: Connection, message: _Message) -> None:
@@ -146,8 +167,12 @@ class _WorkerServer:
         elif isinstance(message, FactoryChunk):
             self._factories.add_chunk(message)
         elif isinstance(message, control.StartRun):
-            self._inbox.put_nowait(self._factories.restore_factories(message))
+            self._assigned_run = self._factories.restore_factories(message)
+            self._inbox.put_nowait(self._assigned_run)
         else:
+            if isinstance(message, control.StopRun | control.LeaveRun):
+                run = self._assigned_run
+                self._assigned_run = run if run and run.run_id != message.run_id else None
             self._inbox.put_nowait(message)
 
     def handle_close(self, connection: Connection) -> None:
@@ -166,6 +191,7 @@ class _WorkerServer:
             resources=options.resources,
             stage_names=options.stage_names,
             release=self._release,
+            protocol_version=get_protocol_version(),
         )
         scratch_limit = options.scratch_limit_bytes or compute_default_limit(
             self._scratch_directory
@@ -176,7 +202,9 @@ class _WorkerServer:
         logger.info("worker %s is listening on %s", spec.worker_id, spec.address)
         gc.freeze()
         while True:
-            if self._host is None:
+            if self._connection.has_other_protocol:
+                await self._await_upgrade(self._connection, spec)
+            elif self._host is None:
                 self._send_to_coordinator(control.Register(spec, None, BitMap()))
             else:
                 self._host.post_event(events.CoordinatorReconnected())
@@ -186,6 +214,13 @@ class _WorkerServer:
                 self._host.post_event(events.CoordinatorLost())
             self._connection = await self._connect_to_coordinator()
             self._is_registered = False
+
+    async def _await_upgrade(self, connection: Connection, spec: WorkerSpec) -> None:
+        """Leave the run, whose new coordinator would accept nothing from this release."""
+        logger.warning("waiting, because the coordinator runs another Headrace release")
+        await self._stop_run()
+        await self._environments.reset_activation()
+        connection.send(AwaitUpgrade(*(getattr(spec, n) for n in AwaitUpgrade.__struct_fields__)))
 
     async def _connect_to_coordinator(self) -> Connection:
         security = self._options.security
@@ -221,8 +256,14 @@ class _WorkerServer:
     def _send_to_coordinator(self, message: control.WorkerMessage) -> None:
         self._is_registered |= isinstance(message, control.Register)
         if isinstance(message, control.ReportFault):
-            logger.error("leaving the job: %s", message.message)
-        if self._is_registered and self._connection is not None:
+            logger.error("leaving the job: %s", redact_text(message.message))
+        # Executors that report the new files would count as differing, which can fail the job.
+        is_check_due = isinstance(message, control.ReportObservations | control.ReportIdle)
+        if is_check_due and has_other_release_installed():
+            if not self._drain_requested.is_set():
+                logger.warning("draining, because another Headrace release is installed")
+            self._drain_requested.set()
+        elif self._is_registered and self._connection is not None:
             self._connection.send(message)
 
     async def _apply_messages(self, connection: Connection, resources: WorkerResources) -> None:
@@ -254,6 +295,16 @@ class _WorkerServer:
                 await self._start_run(message, resources)
         elif isinstance(message, control.StopRun | control.LeaveRun):
             await self._leave_run(message, host, resources.spec)
+        elif isinstance(message, control.SurveyObservations):
+            self._surveys = [task for task in self._surveys if not task.done()]
+            survey = answer_survey(message, self._send_to_coordinator)
+            self._surveys.append(asyncio.create_task(survey))
+        elif isinstance(message, StartProfile):
+            if host:
+                host.start_profile(message)
+            else:
+                reason = f"worker {resources.spec.worker_id} has left the job"
+                self._send_to_coordinator(ReportProfile(message.request_id, reason))
         elif host is not None:
             host.post_event(message)
             if isinstance(message, control.UpdateObservations):
@@ -280,6 +331,8 @@ class _WorkerServer:
                 self._send_to_coordinator(control.Register(spec, None, BitMap()))
 
     async def _start_run(self, run: control.StartRun, resources: WorkerResources) -> None:
+        if (job_paths := await self._activate_environment(run)) is None:
+            return
         directory = self._scratch_directory / secrets.token_hex(8)
         try:
             await asyncio.to_thread(_extract_modules, run.module_archive, directory / "modules")
@@ -288,8 +341,25 @@ class _WorkerServer:
             self._send_to_coordinator(control.ReportFault(run.run_id, message))
         else:
             exempt_paths = await asyncio.to_thread(list_exempt_paths, self._scratch_directory)
-            self._host = RunHost(resources, run, directory, exempt_paths)
+            self._host = RunHost(resources, run, directory, exempt_paths, job_paths)
             self._acceptor.links = self._host.links
+
+    async def _activate_environment(self, run: control.StartRun) -> list[str] | None:
+        """Return the directories of the job's requirements, or None if `run` cannot start."""
+        task = await self._environments.start_activation(run.job_id, run.requirements)
+        while not (await asyncio.wait([task], timeout=events.TICK_INTERVAL_S))[0]:
+            if self._assigned_run is None or self._assigned_run.job_id != run.job_id:
+                await self._environments.reset_activation()
+                return None
+            if self._connection is None or self._connection.is_closed:
+                return None  # The installation continues, for the next coordinator.
+        try:
+            return task.result()
+        except InstallationError as error:
+            if not run.is_provisional:
+                await self._environments.reset_activation()
+                self._send_to_coordinator(control.ReportFault(run.run_id, str(error)))
+            return None
 
     async def _stop_run(self) -> None:
         if self._move:
@@ -303,7 +373,19 @@ class _WorkerServer:
         while True:
             await asyncio.sleep(_IDLE_REPORT_INTERVAL_S)
             if self._host is None:
-                self._send_to_coordinator(control.ReportIdle(fork_server.measure_overhead()))
+                used_bytes = fork_server.measure_overhead() + self._environments.commands.heap_bytes
+                self._send_to_coordinator(control.ReportIdle(used_bytes))
+
+    async def _drain_when_idle(self, fork_server: ForkServer) -> None:
+        await fork_server.wait_until_ready()
+        clock = IdleClock(self._options.idle_clock_fd)
+        while clock.measure_idle_s() < self._options.idle_timeout_s:
+            await asyncio.sleep(events.TICK_INTERVAL_S)
+            if self._environments.is_installing or (self._host and self._host.state.has_work):
+                clock.record_work()
+        logger.info("exiting after --idle-timeout=%g s without work", self._options.idle_timeout_s)
+        self._drain_requested.set()
+        await asyncio.Future()  # The end of the drain stops the worker.
 
     async def _drain_on_request(self) -> None:
         await self._drain_requested.wait()

@@ -45,7 +45,8 @@ class Canary(NamedTuple):
         """Equal for canaries that run one input in the same way on the same workers."""
         request = self.group.request
         options = request.options or AttemptOptions()
-        return self.record.position, request.role, options.max_row_count, *options.hosts.items()
+        input_key = self.record.position, self.record.table_mask
+        return *input_key, request.role, options.max_row_count, *options.hosts.items()
 
 
 class CanaryQueue:

@@ -1,32 +1,29 @@
 """The attempts that have rows on this worker, and the queues in which those rows wait."""
 
-import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
 from headrace.protocol.messages.control import (
     CANARY_ROLES,
     REPLAY_ROLES,
-    AttemptOptions,
-    AttemptRole,
     Peer,
 )
-from headrace.protocol.messages.failure import Failure
-from headrace.protocol.messages.job import InputRecord
 from headrace.protocol.messages.parts import SplitOptions
 from headrace.protocol.messages.peer import AttemptResult
-from headrace.protocol.messages.segment import NO_BLOCK, Segment, find_reordered_indexes
+from headrace.protocol.messages.segment import NO_BLOCK, Segment
+from headrace.protocol.stage_tree import ALL_TABLES
 from headrace.units import MIB
 from headrace.worker.context import RunContext
+from headrace.worker.execution.attempts.attempt import Attempt, InputLimits
 from headrace.worker.execution.attempts.prefix import OutputPrefix
 from headrace.worker.execution.attempts.queue import INPUT_WINDOW_S, MAX_SEGMENT_COUNT, SegmentQueue
 from headrace.worker.execution.attempts.reordering import ReorderQueue
+from headrace.worker.execution.attempts.routes import Route, build_routes
 from headrace.worker.execution.pools.executor_state import ExecutorState
 
 # Smaller windows would free almost nothing, and shrink a model's batches to one row.
@@ -34,85 +31,6 @@ MIN_ARENA_LIMIT_BYTES = 8 * MIB
 # Two restarts take the windows of a worker of 16 GB below the size of a usual queue.
 _WINDOW_REDUCTION_FACTOR = 8
 _MAX_WRITE_QUEUE_BYTES = 128 * MIB
-
-
-class Attempt(Struct, eq=False, gc=False):
-    """One try at one input. It ends everywhere as soon as it ends on any worker."""
-
-    attempt_id: int
-    position: int
-    # The worker on which all its rows converge.
-    writer: Peer
-    # Set on the owner, which holds the lease and starts the next attempt if this one is lost.
-    record: InputRecord | None = None
-    # The links that have carried its rows to or from this worker.
-    link_ids: tuple[int, ...] = ()
-    # On the writer: which segments have been written, and whether that is all of them.
-    tracker: SegmentTracker | None = None
-    is_whole: bool = False
-    # By the index of each stage that reorders rows: the worker on which they converge for it.
-    hosts: dict[int, Peer] | None = None
-    role: AttemptRole = "ordinary"
-    options: AttemptOptions | None = None
-    # Set where it has failed and awaits settling. It then replaces the result.
-    failure: Failure | None = None
-    # For a canary, on the writer: whether any of its rows have arrived.
-    has_rows: bool = False
-    # Whether a stage of the user is known to have been called for it, so that a retry repeats work.
-    is_started: bool = False
-    # For a replay with `max_row_count`, on the writer.
-    prefix: OutputPrefix | None = None
-    # Set on the workers that have had the input's row, unless they are the default.
-    split_options: SplitOptions | None = None
-
-    @property
-    def is_truncated(self) -> bool:
-        return self.prefix is not None and self.prefix.is_truncated
-
-    @property
-    def may_have_unwritten_rows(self) -> bool:
-        return not self.is_whole or self.is_truncated
-
-    def get_required_host(self, stage_index: int) -> Peer | None:
-        return self.options.hosts.get(stage_index) if self.options else None
-
-    def skips_stage(self, stage_index: int) -> bool:
-        last_index = self.options.last_stage_index if self.options else None
-        return self.role == "canary" and last_index is not None and stage_index > last_index
-
-
-class InputLimits(Struct):
-    """What shortages of memory have shown an input to need. They hold for as long as it runs."""
-
-    # What all windows are divided by.
-    window_divisor: int = 1
-    # By the stage index of a pool: the most calls in flight.
-    call_counts: dict[int, int] = {}
-    # The stages that must not run in the executor of the stage before them.
-    split_indexes: set[int] = set()
-    # Whether the writer must hold no other input's rows while it has those of this one.
-    is_written_alone: bool = False
-    # By the stage index of an async pool: the rows that the running attempt has finished.
-    finished_counts: dict[int, int] = {}
-    # By the same index: row counts, each with a limit that has sufficed for those rows.
-    # None once such a limit has not sufficed again.
-    prefix_limits: dict[int, list[tuple[int, int]]] | None = {}
-
-    def get_call_count(self, stage_index: int) -> float:
-        """Return the most calls in flight for the rows that the attempt has reached."""
-        for row_count, call_count in (self.prefix_limits or {}).get(stage_index, ()):
-            if self.finished_counts.get(stage_index, 0) < row_count:
-                return call_count
-        return self.call_counts.get(stage_index, math.inf)
-
-    def reduce_call_count(self, stage_index: int, call_count: int) -> None:
-        """Apply `call_count` from the rows in flight on, so that earlier rows do not run slowly."""
-        if self.prefix_limits is not None and (previous := self.call_counts.get(stage_index)):
-            # An executor has twice as many rows as calls.
-            row_count = self.finished_counts.get(stage_index, 0) - 2 * previous
-            if row_count > 0:
-                self.prefix_limits.setdefault(stage_index, []).append((row_count, previous))
-        self.call_counts[stage_index] = call_count
 
 
 class SuspectQueue(SegmentQueue):
@@ -142,16 +60,24 @@ class Dataflow:
         # Attempts that this worker writes, and whose rows it has not all seen.
         self.unwritten_count = 0
         # The input queue of each stage. That of the write stage has rows for the local writer.
-        self.reorder_queues = {i: ReorderQueue() for i in find_reordered_indexes(context.stages)}
-        kinds = [stage.kind for stage in context.stages]
-        self.first_user_index = next(i for i, kind in enumerate(kinds) if kind != "fetch")
+        tree = self._tree = context.tree
+        self.reorder_queues = {index: ReorderQueue() for index in tree.list_reordered_stages()}
         self.queues = [
             self.reorder_queues.get(
-                index,
-                SegmentQueue() if "flat_map" in kinds[:index] else SegmentQueue(INPUT_WINDOW_S),
+                index, SegmentQueue() if tree.is_expanded(index) else SegmentQueue(INPUT_WINDOW_S)
             )
-            for index in range(len(kinds))
+            for index in range(len(context.stages))
         ]
+        # The stages whose rows no stage of the user has seen.
+        self.entry_indexes = [
+            index
+            for index in range(len(context.stages))
+            if all(
+                context.stages[i].kind == "fetch" or context.stages[i].is_implicit
+                for i in tree.get_ancestors(index)
+            )
+        ]
+        self._routes = build_routes(tree)
         # The stages at which all segments of an attempt converge on one worker.
         self.converging_indexes = [*self.reorder_queues, context.write_index]
         self.outboxes: dict[Destination, SegmentQueue] = defaultdict(SegmentQueue)
@@ -186,6 +112,8 @@ class Dataflow:
         self.awaited_bytes = 0
         # Whether a request has waited so long that the worker must finish its rows to resolve it.
         self.has_overdue_request = False
+        # Whether any pool is throttled.
+        self.is_throttled = False
         # The heaps that the plan needs. Queues leave room for them, even before they exist.
         self.planned_heap_bytes = 0
         # The size of a block for incoming rows that the idle worker had no room for in this tick.
@@ -195,17 +123,22 @@ class Dataflow:
         self.running_limits: dict[int, InputLimits] = {}
         self.settle_listeners: list[Callable[[list[Attempt], AttemptResult], None]] = []
         # Set to `LinkTable.find_relay`.
-        self.find_relay: Callable[[Peer, range], Destination | None] = lambda *_: None
+        self.find_relay: Callable[[Peer, Sequence[int]], Destination | None] = lambda *_: None
 
     def add_attempt(self, attempt: Attempt) -> None:
         self.attempts[attempt.attempt_id] = attempt
         own_peer = self._context.peer
         self.unwritten_count += attempt.writer == own_peer
+        if attempt.role not in CANARY_ROLES:
+            self._context.table_mask |= attempt.table_mask
         if record := attempt.record:
-            is_uncached = attempt.position in self.uncached_positions
-            parts = () if is_uncached or attempt.role in CANARY_ROLES else record.stored_parts
-            if (is_unsplit := attempt.position in self.unsplit_positions) or parts:
-                attempt.split_options = SplitOptions(parts, is_unsplit)
+            replay_role = attempt.role if attempt.is_whole_replay else ""
+            has_parts = replay_role or attempt.role not in CANARY_ROLES
+            is_cached = has_parts and attempt.position not in self.uncached_positions
+            parts = record.stored_parts if is_cached else ()
+            is_unsplit = attempt.position in self.unsplit_positions
+            if is_unsplit or parts or replay_role or record.version:
+                attempt.split_options = SplitOptions(parts, is_unsplit, replay_role, record.version)
         limits = self._input_limits.get(attempt.position)
         may_be_remote = attempt.options or self._context.call_shares.limits
         if may_be_remote and (remote_indexes := self._find_remote_indexes(attempt)):
@@ -277,51 +210,86 @@ class Dataflow:
         limits = self._input_limits.get(segment.position)
         return limits is not None and limits.is_written_alone
 
-    def mark_written(self, segment: Segment) -> Attempt | None:
-        """Record that the writer has `segment`. Return its attempt if that is now whole."""
-        attempt = self.attempts[segment.attempt_id]
+    def mark_written(self, segment: Segment) -> bool:
+        """Record that the writer has `segment`. Return whether its table is now whole."""
+        attempt, table_mask = self.attempts[segment.attempt_id], segment.table_mask
         if segment.path:
-            if attempt.tracker is None:
-                attempt.tracker = SegmentTracker()
-            if not attempt.tracker.add(segment.path):
-                return None
-        attempt.tracker, attempt.is_whole = None, True
-        self.unwritten_count -= 1
-        self.running_limits.pop(attempt.attempt_id, None)
-        return attempt
+            trackers = attempt.trackers = attempt.trackers or {}
+            if table_mask not in trackers:
+                trackers[table_mask] = SegmentTracker()
+            if not trackers[table_mask].add(segment.path):
+                return False
+        attempt.whole_mask |= table_mask
+        if attempt.whole_mask == attempt.table_mask:
+            attempt.trackers, attempt.is_whole = None, True
+            self.unwritten_count -= 1
+            self.running_limits.pop(attempt.attempt_id, None)
+        return True
+
+    def resolve_table(self, attempt_ids: Iterable[int], table_index: int) -> None:
+        """Record that a table needs nothing more of the attempts. End those that have no other."""
+        finished_ids, table_mask = [], 1 << table_index
+        for attempt in filter(None, map(self.attempts.get, attempt_ids)):
+            attempt.resolved_mask |= table_mask
+            if attempt.resolved_mask == attempt.table_mask:
+                finished_ids.append(attempt.attempt_id)
+            elif attempt.record:  # For a retry.
+                attempt.record.table_mask = attempt.table_mask & ~attempt.resolved_mask
+        self.settle_attempts(finished_ids, "done")
+
+    def emit_segments(self, stage_index: int, segments: list[Segment]) -> None:
+        """Route the output of a stage to its consumers. At a fork, they share the rows' blocks."""
+        edges = self._tree.get_edges(stage_index)
+        if len(edges) == 1:
+            self.enqueue_segments(edges[0].stage_index, segments)
+            return
+        branches = [(index, self.copy_segments(segments, mask)) for index, mask in edges]
+        self.release_segments(segments)
+        for consumer_index, copies in branches:
+            self.enqueue_segments(consumer_index, copies)
 
     def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:
         """Route new segments to a stage. Those without rows skip to where segments converge."""
-        target_index = next(index for index in self.converging_indexes if index >= stage_index)
-        own_peer = self._context.peer
-        if paused_paths := self.paused_paths.get(target_index):
-            segments = self._park_segments(stage_index, target_index, segments, paused_paths)
-        movable, discarded, suspects = [], [], self.suspect_queues.get(stage_index)
-        segments_by_host: dict[Peer, list[Segment]] = defaultdict(list)
+        own_peer, routes = self._context.peer, self._routes[stage_index]
+        for route in routes if self.paused_paths else ():
+            if paused_paths := self.paused_paths.get(route.target_index):
+                segments = self._park_segments(
+                    stage_index, route.target_index, segments, paused_paths
+                )
+        movable: list[Segment] = []
+        converging: list[Segment] = []
+        suspects = self.suspect_queues.get(stage_index)
+        is_converging = stage_index in self.converging_indexes
+        is_started = stage_index not in self.entry_indexes
+        has_suspects = bool(self.suspect_indexes)
+        usual = converging if is_converging else movable
         for segment in segments:
             if (attempt := self.attempts.get(segment.attempt_id)) is None:
                 self.release_segments([segment])
                 continue
-            if stage_index > self.first_user_index:
+            if is_started:
                 attempt.is_started = True
                 if attempt.role == "recovered":  # More credit would delay the older inputs.
                     self.expedited_ids.discard(attempt.attempt_id)
-            if attempt.options and segment.row_count and attempt.skips_stage(stage_index):
+            # The later rules would cost a tenth of the supervisor's time.
+            is_special = (
+                attempt.options or segment.is_suspect or segment.is_forwarded or has_suspects
+            )
+            if attempt.role == "ordinary" and segment.row_count and not is_special:
+                usual.append(segment)
+                continue
+            if (
+                attempt.options
+                and segment.row_count
+                and attempt.skips_stage(stage_index, self._tree)
+            ):
                 self.release_segments([segment])
                 segment.row_count, segment.size_bytes, segment.block = 0, 0, NO_BLOCK
             required_host = attempt.get_required_host(stage_index) if attempt.options else None
             segment.is_forwarded |= required_host == own_peer  # It is offered to no peer.
-            if target_index == stage_index or not segment.row_count:
+            if is_converging or not segment.row_count:
                 segment.is_forwarded = False
-                hosts = attempt.hosts
-                host = hosts.get(target_index, attempt.writer) if hosts else attempt.writer
-                is_finished = target_index == self._context.write_index and host == own_peer
-                if attempt.role == "canary" and is_finished:
-                    discarded.append(segment)
-                elif attempt.prefix and is_finished:
-                    segments_by_host[host] += self._extend_prefix(attempt.prefix, segment)
-                else:
-                    segments_by_host[host].append(segment)
+                converging.append(segment)
             elif required_host and required_host != own_peer:
                 segment.is_forwarded = False
                 destination = Destination(
@@ -343,15 +311,12 @@ class Dataflow:
             self.queues[stage_index].insert_after(movable, self._precedes_new_parts)
         else:
             self.queues[stage_index].extend(movable)
-        for host, converging in segments_by_host.items():
-            if host == own_peer:
-                self.queues[target_index].extend(converging)
-            else:
-                relay = self.find_relay(host, range(stage_index, target_index))
-                destination = relay or Destination(host.worker_id, host.address, target_index)
-                self.outboxes[destination].extend(converging)
-        if discarded:
-            self._discard_canary_rows(discarded)
+        for route in routes if converging else ():
+            # Only segments without rows have several routes, so no block is left to release.
+            selected = (
+                self.copy_segments(converging, route.table_mask) if routes[1:] else converging
+            )
+            self._converge_segments(route, selected)
 
     def set_paused_paths(self, target_index: int, paths: dict[int, SegmentPath | None]) -> None:
         """Change `paused_paths`, and route the queued segments of those attempts again."""
@@ -360,9 +325,10 @@ class Dataflow:
                 self.paused_paths[target_index].pop(attempt_id, None)
             else:
                 self.paused_paths[target_index][attempt_id] = path
+        earlier_indexes = self._tree.get_ancestors(target_index)
         queues = [
             *self._parked.items(),
-            *((i, self.queues[i]) for i in range(target_index) if i not in self.reorder_queues),
+            *((i, self.queues[i]) for i in earlier_indexes if i not in self.reorder_queues),
             *((key.stage_index, outbox) for key, outbox in self.outboxes.items()),
         ]
         removed = [(index, queue.remove_attempts(set(paths))) for index, queue in queues]
@@ -371,14 +337,23 @@ class Dataflow:
 
     def find_paused_attempts(self, stage_index: int) -> set[int]:
         """Return the attempts of which a stage must emit no more rows for now."""
-        return {key for i, paths in self.paused_paths.items() if i > stage_index for key in paths}
+        return {
+            key
+            for index, paths in self.paused_paths.items()
+            if self._tree.is_ancestor(stage_index, index)
+            for key in paths
+        }
 
     def fill_block(self, offset: int, stage_index: int, segments: list[Segment]) -> None:
-        """Turn a reserved block into the `segments` that were written to it, and route them."""
+        """Like `share_block`, and route `segments` to a stage."""
+        self.share_block(offset, segments)
+        self.enqueue_segments(stage_index, segments)
+
+    def share_block(self, offset: int, segments: list[Segment]) -> None:
+        """Turn a reserved block into the `segments` that were written to it."""
         stored = [segment for segment in segments if segment.block != NO_BLOCK]
         end = stored[-1].offset + stored[-1].size_bytes if stored else offset
         self._ledger.arena.share(offset, end - offset, len(stored))
-        self.enqueue_segments(stage_index, segments)
 
     def is_obsolete(self, segment: Segment) -> bool:
         """Return whether its attempt has ended, or the writer already has all of that attempt."""
@@ -394,12 +369,17 @@ class Dataflow:
             segments = [segment for segment in segments if not segment.is_suspect]
         self.queues[stage_index].prepend(segments)
 
-    def copy_segments(self, segments: list[Segment]) -> list[Segment]:
-        """Return segments for the same rows, each with its own reference to their block."""
-        for segment in segments:
+    def copy_segments(self, segments: list[Segment], table_mask: int = ALL_TABLES) -> list[Segment]:
+        """Return segments for the rows of `table_mask`, with their own references to the blocks."""
+        copies = [
+            replace(segment, table_mask=segment.table_mask & table_mask)
+            for segment in segments
+            if segment.table_mask & table_mask
+        ]
+        for segment in copies:
             if segment.block != NO_BLOCK:
                 self._ledger.arena.add_reference(segment.block)
-        return [replace(segment) for segment in segments]
+        return copies
 
     def release_segments(self, segments: list[Segment]) -> None:
         for block, reference_count in Counter([segment.block for segment in segments]).items():
@@ -450,7 +430,7 @@ class Dataflow:
             size_bytes = segment_count = 0
         # Finished rows need no more computation, so only memory limits them.
         elif stage_index < self._context.write_index and not is_urgent:
-            row_level = queue.row_count / queue.window_rows
+            row_level = queue.row_level
         if not is_urgent and (suspects := self.suspect_queues.get(stage_index)):
             size_bytes += suspects.size_bytes
             segment_count += len(suspects)
@@ -465,6 +445,31 @@ class Dataflow:
             queue.handle_tick(elapsed_s)
         for destination in [key for key, outbox in self.outboxes.items() if not outbox]:
             del self.outboxes[destination]
+
+    def _converge_segments(self, route: Route, segments: list[Segment]) -> None:
+        """Send `segments` to the worker that has the target of `route` for their attempts."""
+        own_peer, target_index, discarded = self._context.peer, route.target_index, []
+        segments_by_host: dict[Peer, list[Segment]] = defaultdict(list)
+        is_final = target_index == self._context.write_index
+        for segment in segments:
+            attempt = self.attempts[segment.attempt_id]
+            hosts = attempt.hosts
+            host = hosts.get(target_index, attempt.writer) if hosts else attempt.writer
+            if attempt.role == "canary" and is_final and host == own_peer:
+                discarded.append(segment)
+            elif attempt.prefix and is_final and host == own_peer:
+                segments_by_host[host] += self._extend_prefix(attempt.prefix, segment)
+            else:
+                segments_by_host[host].append(segment)
+        for host, converging in segments_by_host.items():
+            if host == own_peer:
+                self.queues[target_index].extend(converging)
+            else:
+                relay = self.find_relay(host, route.skipped_indexes)
+                destination = relay or Destination(host.worker_id, host.address, target_index)
+                self.outboxes[destination].extend(converging)
+        if discarded:
+            self._discard_canary_rows(discarded)
 
     def _park_segments(
         self,
@@ -520,6 +525,7 @@ class Dataflow:
     def _discard_canary_rows(self, segments: list[Segment]) -> None:
         self.release_segments(segments)
         for segment in segments:
-            self.attempts[segment.attempt_id].has_rows |= segment.row_count > 0
-            if attempt := self.mark_written(segment):
+            attempt = self.attempts[segment.attempt_id]
+            attempt.has_rows |= segment.row_count > 0
+            if self.mark_written(segment) and attempt.is_whole:
                 self.settle_attempts([attempt.attempt_id], "done" if attempt.has_rows else "empty")

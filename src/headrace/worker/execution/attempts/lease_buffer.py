@@ -29,8 +29,9 @@ from headrace.protocol.messages.segment import Segment
 from headrace.units import KIB, MIB
 from headrace.worker.commands import WriteArena
 from headrace.worker.context import RunContext
+from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.canaries import CanaryQueue
-from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.attempts.large_rows import (
     ROW_COPY_COUNT,
     LargeRowLoader,
@@ -251,8 +252,12 @@ class LeaseBuffer:
         if pool is None or writer is None or self._lacks_host or self._context.is_draining:
             return
         if canaries and canaries[0].record.position == record.position:
+            record.table_mask = canaries[0].record.table_mask
             self._start_records(pool, writer, [record], is_canary=True)
-        elif record.position not in self._attempt_ids and self._remove_input(record.position):
+        elif record.position not in self._attempt_ids and (
+            leased := self._remove_input(record.position)
+        ):
+            record.table_mask = leased.table_mask
             self._start_records(pool, writer, [record], is_canary=False)
 
     def _start_records(
@@ -267,10 +272,11 @@ class LeaseBuffer:
             return False
         context.emit(WriteArena(block, data))
         segments = []
-        offset = block
+        offset, all_tables = block, context.tree.table_mask
         for record, frame in zip(records, frames, strict=True):
             attempt_id, position = context.generate_id(), record.position
-            attempt = Attempt(attempt_id, position, writer, record)
+            table_mask = record.table_mask & all_tables
+            attempt = Attempt(attempt_id, position, writer, record, table_mask)
             if is_canary:
                 request = canaries.start_canary(attempt_id)
                 attempt.role, attempt.options = request.role, request.options
@@ -288,9 +294,11 @@ class LeaseBuffer:
             ):
                 attempt.record = _omit_row(record)
             self._flow.add_attempt(attempt)
-            segments.append(
-                Segment(attempt_id, position, record.input_id, (), 1, offset, len(frame), block)
+            segment = Segment(
+                attempt_id, position, record.input_id, (), 1, offset, len(frame), block
             )
+            segment.table_mask = table_mask
+            segments.append(segment)
             offset += len(frame)
         self._starts.add(len(records))
         self._flow.fill_block(block, 0, segments)
@@ -383,8 +391,9 @@ class LeaseBuffer:
             self._unconfirmed_ids.discard(attempt.attempt_id)
             if result == "done":
                 # The result may rest on an outcome that an earlier coordinator accepted and never
-                # committed. The current one would then wait for this worker indefinitely.
-                if is_unconfirmed:
+                # committed. The current one would then wait for this worker indefinitely. So
+                # would one whose input needs a table that the attempt did not have.
+                if is_unconfirmed or attempt.table_mask != self._context.tree.table_mask:
                     returned[None].append(record.position)
             elif not isinstance(result, Failure):
                 restart_count += attempt.is_started or bool(attempt.link_ids)
@@ -399,9 +408,7 @@ class LeaseBuffer:
                 returned[result.worker_id].append(record.position)
             else:
                 has_hosts = bool(options and options.hosts)
-                failures.append(
-                    FailedInput(record.position, record.input_id, record.uri, result, has_hosts)
-                )
+                failures.append(self._describe_failure(record, result, has_hosts=has_hosts))
         if restart_count:
             self._context.send_to_coordinator(ReportRestarts(self._context.run_id, restart_count))
         for lost_worker_id, positions in returned.items():
@@ -409,10 +416,22 @@ class LeaseBuffer:
         if failures:
             self._context.send_to_coordinator(ReportFailures(self._context.run_id, failures))
 
+    def _describe_failure(
+        self, record: InputRecord, failure: Failure, *, has_hosts: bool = False
+    ) -> FailedInput:
+        stages, tree = self._context.stages, self._context.tree
+        index = next((i for i, stage in enumerate(stages) if stage.name == failure.stage), 0)
+        table_mask = tree.get_table_mask(index) & failure.table_mask
+        # A stage can crash after its last row, whose tables are then no longer in the record.
+        table_mask = table_mask & record.table_mask or table_mask
+        return FailedInput(
+            record.position, record.input_id, record.uri, failure, has_hosts, table_mask
+        )
+
     def _report_large_row(self, pool: Pool, record: InputRecord, size_bytes: int) -> None:
         self._forget_input(record.position)
         failure = pool.build_row_failure(size_bytes)
-        report = FailedInput(record.position, record.input_id, record.uri, failure)
+        report = self._describe_failure(record, failure)
         self._context.send_to_coordinator(ReportFailures(self._context.run_id, [report]))
 
     def _return_positions(self, positions: list[int], lost_worker_id: str | None = None) -> None:
@@ -425,8 +444,16 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
 
     Only a fetch is lost if they start again. A segment with a path is a part of a started input.
     """
-    for queue in reversed(flow.queues[: min(flow.first_user_index + 1, context.write_index)]):
-        for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
+    queued_masks: dict[int, int] = {}
+    for index in reversed(flow.entry_indexes):
+        for segment in flow.queues[index] if index < context.write_index else ():
+            attempt = flow.attempts[segment.attempt_id]
+            table_mask = queued_masks.get(attempt.attempt_id, 0) | segment.table_mask
+            if segment.path:
+                continue
+            if table_mask != attempt.table_mask:  # Another branch may have begun.
+                queued_masks[attempt.attempt_id] = table_mask
+                continue
             if attempt.record and attempt.record.row and attempt.role not in CANARY_ROLES:
                 yield attempt
 

@@ -16,6 +16,8 @@ from headrace.worker.planning.averages import RateMeter
 WINDOW_S = 1.0
 # The cost of a whole input is unknown, so fewer of them are committed to one worker.
 INPUT_WINDOW_S = 0.25
+# A lost worker discards the rows that are ahead, besides its running parts.
+_RUN_AHEAD_S = 12.0
 # With less work than this, a consumer could idle before rows from a peer arrive.
 _RESERVE_S = 0.1
 # More would take longer to fault in than the pauses that it bridges.
@@ -40,6 +42,8 @@ class SegmentQueue:
         self._window_s = window_s
         # Set by the plan of its consumers.
         self.limit_bytes = math.inf
+        # What its producer may add beyond the window.
+        self.run_ahead_bytes = 0
         # Until then, a peer is expected to supply it with rows that it makes on spare cores.
         self.supplied_until_s = -math.inf
         # The rows that peers offer, and that have no credit yet.
@@ -87,6 +91,15 @@ class SegmentQueue:
         drain_rate = self.local_drain.rate + self.remote_drain.rate
         task_count = max(1, self.consumer_count - self._prefetched_count) + 1
         return max(task_count * self.batch_rows, self._limit_rows(drain_rate * self._window_s))
+
+    @property
+    def run_ahead_rows(self) -> float:
+        return min(self.run_ahead_bytes / self._row_bytes, self.local_drain.rate * _RUN_AHEAD_S)
+
+    @property
+    def row_level(self) -> float:
+        """The filled share of the window, without the rows by which a producer may run ahead."""
+        return max(0.0, self.row_count - self.run_ahead_rows) / self.window_rows
 
     @property
     def reserve_rows(self) -> int:

@@ -28,7 +28,7 @@ class RewriteRelay:
                 self._scan_ids.add(grant.task_id)
                 message = RunScan(grant.task_id, grant.task, grant.keeps_data)
             else:
-                message = RunRewrite(grant.task_id, grant.task)
+                message = RunRewrite(grant.task_id, grant.task, grant.table_index)
             self._context.emit(SendToExecutor(writer.executor_id, message))
 
     def set_writer(self, writer: ExecutorState) -> None:

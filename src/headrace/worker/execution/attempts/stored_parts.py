@@ -2,14 +2,15 @@
 
 import math
 
-from headrace.protocol.messages.control import CANARY_ROLES, ReportParts
+from headrace.protocol.messages.control import ReportParts
 from headrace.protocol.messages.executor import SetPartScope
 from headrace.protocol.messages.observation import Observation, ObservationKey
 from headrace.protocol.messages.parts import PartId, RejectedParts
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
-from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.attempt import Attempt
+from headrace.worker.execution.attempts.dataflow import Dataflow
 
 # Storing takes about 4 ms of CPU time per MB, so this rate per core costs 1% of a job that loses no
 # worker. See journal/stored-parts.md.
@@ -43,9 +44,11 @@ class PartRelay:
         if self._is_used and scope != self._sent_scope:
             self._sent_scope = scope
             rate = math.inf if expects_losses else _MAX_BYTES_PER_CORE_S * context.spec.cpu_count
-            observations = list(self._observations.values())
-            message = SetPartScope(context.run_id, observations, may_store, rate)
-            context.emit(SendToExecutor(executor_id, message))
+            for table_index in range(context.tree.table_count):
+                path = context.tree.get_path(table_index)
+                observations = [o for o in self._observations.values() if o.stage_index in path]
+                message = SetPartScope(observations, may_store, rate, table_index)
+                context.emit(SendToExecutor(executor_id, message))
 
     def record_part(self, part: PartId) -> None:
         """Report a durable part, and keep it for a retry on this worker."""
@@ -54,7 +57,7 @@ class PartRelay:
         if attempts:
             self._local_parts.setdefault(part.position, []).append(part)
         for attempt in attempts:
-            if attempt.record and attempt.role not in CANARY_ROLES:
+            if attempt.record:
                 attempt.record.stored_parts += (part,)
 
     def repeat_reports(self) -> None:

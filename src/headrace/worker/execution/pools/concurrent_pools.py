@@ -128,20 +128,23 @@ class FetchPool(ConcurrentPool):
     @property
     def batch_rows(self) -> int:
         """Tasks do not shrink as the next queue fills, so that it is refilled in few steps."""
-        return self._compute_task_rows(self._compute_call_count(0, 0))
+        indexes = self._list_consumers(self._table_mask)
+        return self._compute_task_rows(min([self._compute_call_count(i, 0, 0) for i in indexes]))
 
     def get_call_count(self) -> int:
-        output = self.flow.queues[self.output_index]
-        return self._compute_call_count(output.row_count, output.size_bytes)
+        queues = {i: self.flow.queues[i] for i in self._list_consumers(self._table_mask)}
+        return min(
+            [self._compute_call_count(i, q.row_count, q.size_bytes) for i, q in queues.items()]
+        )
 
-    def _compute_call_count(self, queued_rows: int, queued_bytes: int) -> int:
-        window_rows = self.flow.queues[self.output_index].window_rows
+    def _compute_call_count(self, consumer_index: int, queued_rows: int, queued_bytes: int) -> int:
+        window_rows = self.flow.queues[consumer_index].window_rows
         # As in TCP's slow start, each response allows one more call. So does each wait of 0.1 s.
         known_count = self.counters.output_rows + 10 * self.monitor.busy_s_by_stage[0]
         # The plan's calls cover the latency, and the others fill the next queue.
         call_count = self.plan.call_count + max(0.0, window_rows - queued_rows)
         # What is in flight has to fit in that queue soon, and can no longer move to a peer.
-        free_bytes = 2 * self.flow.get_queue_limit(self.output_index) - queued_bytes
+        free_bytes = 2 * self.flow.get_queue_limit(consumer_index) - queued_bytes
         fitting_count = max(1, free_bytes / max(1, self.monitor.meter.output_row_bytes))
         limits = (self._max_calls, self._max_rows, self.input_call_limit, fitting_count)
         return int(min(call_count, INITIAL_CALL_COUNT + known_count, *limits))
@@ -160,9 +163,11 @@ class FetchPool(ConcurrentPool):
 
     def _take_task(self, executor: ExecutorState, row_count: int) -> RunTask:
         task = super()._take_task(executor, row_count)
-        if any(pool.stage_index == self.output_index for pool in self._pools):
+        index, *other_indexes = self._list_consumers(task.table_mask)
+        # Each of several branches would read a deferred object.
+        if not other_indexes and any(pool.stage_index == index for pool in self._pools):
             # An object that overfills the next queue would be in memory three times.
-            limit_bytes = int(self.flow.get_queue_limit(self.output_index))
+            limit_bytes = int(self.flow.get_queue_limit(index))
             task.max_object_bytes = max(_MIN_DEFERRED_BYTES, limit_bytes)
         return task
 

@@ -10,7 +10,7 @@ from headrace.protocol.messages.reports import StageCounters
 from headrace.protocol.messages.segment import Segment, measure_segments
 from headrace.protocol.status_cell import BACKOFF, BLOCKED
 from headrace.worker.context import RunContext
-from headrace.worker.events import ExecutorSample
+from headrace.worker.events import TICK_INTERVAL_S, ExecutorSample
 from headrace.worker.execution.attempts.queue import WINDOW_S
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.planning.averages import RateMeter
@@ -45,6 +45,8 @@ class _ExecutorTotals:
     # The longest step of its first task.
     first_step_s: float = 0.0
     is_warm: bool = False
+    # The sleep that samples have found, and that the meter does not have yet.
+    unrecorded_sleep_s: float = 0.0
 
 
 class PoolMonitor:
@@ -62,6 +64,7 @@ class PoolMonitor:
         self.counters = StageCounters()
         self.busy_s_by_stage = [0.0] * len(stages)
         self.backoff_s_by_stage = [0.0] * len(stages)
+        self.return_counts = [0] * len(stages)
         self.busy_executors = RateMeter(0.5)
         self.batches_per_task = 1
         self._first_task_s = math.inf
@@ -133,6 +136,7 @@ class PoolMonitor:
                 size_bytes / row_count, self.meter.output_row_bytes / 2
             )
             self._output_count += row_count
+            self.return_counts[-1] += 1  # An executor may exit before its next sample.
             self.counters.output_rows += row_count
             self.counters.output_bytes += size_bytes
 
@@ -190,7 +194,6 @@ class PoolMonitor:
             self._peak_step_s = max(self._peak_step_s, executor.step_s)
             if not (totals := self._totals[executor]).is_warm:
                 totals.first_step_s = max(totals.first_step_s, executor.step_s)
-            self.counters.step_count += not self._is_concurrent
 
     def remove_executor(self, executor: ExecutorState) -> None:
         self._totals.pop(executor, None)
@@ -201,6 +204,8 @@ class PoolMonitor:
         """Attribute `elapsed_s` of an executor's time to what `sample` found it doing."""
         meter, activity, totals = self.meter, sample.status.activity, self._totals[executor]
         cpu_s, totals.cpu_s = max(0.0, sample.cpu_s - totals.cpu_s), sample.cpu_s
+        for offset in sample.returned_offsets:
+            self.return_counts[offset] += 1
         if not executor.is_ready:
             totals.start_s += 0.0 if executor.waiting_count else elapsed_s
             meter.start_s = max(meter.start_s, totals.start_s)
@@ -235,13 +240,17 @@ class PoolMonitor:
                 # More executors would only lengthen a wait for the supervisor.
                 is_gate_busy = self._context.allocations.rate > _BUSY_GATE_RATE
                 if not (is_warming_up or (is_gate_busy and not self._stages[0].resources)):
-                    meter.sleep_s += elapsed_s
+                    totals.unrecorded_sleep_s += elapsed_s
             elif executor.step_s > WINDOW_S and not (executor.emitted_ids or self._is_batched):
                 self._late_output_expiry_s = self._context.now_s + _LATE_OUTPUT_MEMORY_S
         elif activity == BLOCKED or executor.waiting_count or has_rows:
             self.counters.blocked_s += elapsed_s
         else:
             self.counters.starved_s += elapsed_s
+        # Spread over several long ticks, one sample does not change the plan's executors.
+        sleep_s = totals.unrecorded_sleep_s * TICK_INTERVAL_S / max(TICK_INTERVAL_S, elapsed_s)
+        totals.unrecorded_sleep_s -= sleep_s
+        meter.sleep_s += sleep_s
 
     def handle_tick(self, elapsed_s: float) -> None:
         self.meter.decay(elapsed_s)

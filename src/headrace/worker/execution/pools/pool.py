@@ -1,8 +1,10 @@
 """What all pools share. A pool is the executors that consume one stage's queue."""
 
 import math
+import operator
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
+from functools import cached_property, reduce
 from itertools import chain, islice
 
 from headrace.batch.sequence import is_last_path
@@ -13,6 +15,7 @@ from headrace.protocol.messages.peer import LINK_LOST
 from headrace.protocol.messages.reports import StageCounters
 from headrace.protocol.messages.segment import Segment, measure_segments
 from headrace.protocol.messages.status import LogRecord
+from headrace.protocol.stage_tree import ALL_TABLES
 from headrace.units import KIB, MIB, format_size
 from headrace.worker.commands import SendToExecutor, StartExecutor
 from headrace.worker.context import RunContext
@@ -21,6 +24,7 @@ from headrace.worker.execution.attempts.dataflow import (
     Dataflow,
     SuspectQueue,
 )
+from headrace.worker.execution.attempts.queue import SegmentQueue
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.failures import ExecutorReplacement
 from headrace.worker.execution.pools.monitor import PoolMonitor
@@ -62,7 +66,12 @@ class Pool(ABC):
         # All pools of the worker, in stage order.
         self._pools = pools
         self.stage_index = stage_indexes.start
+        # The index after its last stage. That stage need not be one of `consumer_indexes`.
         self.output_index = stage_indexes.stop
+        self.consumer_indexes = context.tree.list_children(self.output_index - 1)
+        self._is_fork = len(context.tree.get_edges(self.output_index - 1)) > 1
+        # Before a fork: the tables of its latest task, for whose queues it sizes its output.
+        self._table_mask = ALL_TABLES
         self.stages = [context.stages[index] for index in stage_indexes]
         self.queue = flow.queues[self.stage_index]
         self.executors: list[ExecutorState] = []
@@ -76,8 +85,8 @@ class Pool(ABC):
         # By executor id: when rows that were no suspects crashed or stalled it, if it had a slot.
         self.crash_times_s: dict[int, float] = {}
         self.next_spare_s = -math.inf
-        # Whether rows are certain to arrive, so that executors start before they do.
-        self.expects_rows = self.is_writer or bool(self.stages[0].resources)
+        # Whether rows are certain to arrive if its tables have work.
+        self.is_supplied = self.is_writer or bool(self.stages[0].resources)
         self.layout = SlotLayout(context.spec, self.stages[0], context.stages)
         self.plan = StagePlan()
         # Set if the next task must not be sized by `plan`, because it lacks a recent measurement.
@@ -113,6 +122,29 @@ class Pool(ABC):
     def get_demand_rows(self) -> int:
         """Return how many rows must be queued or on their way so that no executor idles."""
 
+    @cached_property
+    def earlier_pools(self) -> list["Pool"]:
+        """The pools whose rows can reach this one, in stage order."""
+        is_ancestor = self.context.tree.is_ancestor
+        return [pool for pool in self._pools if is_ancestor(pool.stage_index, self.stage_index)]
+
+    @cached_property
+    def later_pools(self) -> list["Pool"]:
+        """The pools that the output of its last stage can reach, in stage order."""
+        is_ancestor = self.context.tree.is_ancestor
+        return [p for p in self._pools if is_ancestor(self.output_index - 1, p.stage_index)]
+
+    @cached_property
+    def sibling_pools(self) -> list["Pool"]:
+        """The pools of other branches, with which it has no table in common."""
+        get_mask = self.context.tree.get_table_mask
+        return [p for p in self._pools if not get_mask(p.stage_index) & get_mask(self.stage_index)]
+
+    @property
+    def expects_rows(self) -> bool:
+        """Whether executors start before their rows arrive."""
+        return self.is_supplied and self.context.has_work(self.stage_index)
+
     @property
     def counters(self) -> StageCounters:
         return self.monitor.counters
@@ -121,6 +153,12 @@ class Pool(ABC):
     def is_memory_limited(self) -> bool:
         is_at_limit = len(self.executors) >= self._executor_limit.value
         return self.plan.is_memory_limited or (is_at_limit and bool(self.queue))
+
+    @property
+    def is_plan_changing(self) -> bool:
+        """Whether its profile or its share of the memory may change with each tick."""
+        is_starting = not all(executor.is_ready for executor in self.executors)
+        return self.is_throttled or self.monitor.is_new or is_starting
 
     @property
     def has_excess_executor(self) -> bool:
@@ -147,9 +185,12 @@ class Pool(ABC):
     def yields_to_peers(self) -> bool:
         """Whether it is stalled, or cores are the limit and a peer with spare ones has output."""
         return self.is_stalled or (
-            self.output_index < self.context.write_index
-            and self.context.now_s < self.flow.queues[self.output_index].supplied_until_s
-            and not self.context.has_free_cores
+            not (self.context.has_free_cores or self.is_writer)
+            and all(
+                index < self.context.write_index
+                and self.context.now_s < self.flow.queues[index].supplied_until_s
+                for index in self._list_consumers(self._table_mask)
+            )
         )
 
     @property
@@ -203,12 +244,12 @@ class Pool(ABC):
             has_rows = bool(self.queue or (self.suspects and self.layout.slot_count))
             return self.is_writer or ((is_first or has_rows) and not self.is_throttled)
         max_count = min(self.plan.executor_count, self._executor_limit.value)
-        if len(self.executors) >= max_count or self._pools[0].is_throttled:
+        if len(self.executors) >= max_count or self.flow.is_throttled:
             return False
         starting = [executor for executor in self.executors if not executor.is_ready]
         is_slow = self.monitor.meter.start_s > SLOW_START_S
         if self.layout.slot_count or (is_slow and not self.monitor.is_measured):
-            is_needed = self.expects_rows or bool(self.queue)
+            is_needed = (self.expects_rows or bool(self.queue)) and self._has_unclaimed_core()
         else:
             is_needed = bool(self.queue) and self._has_work_for_another(len(starting))
         if not is_needed:
@@ -300,26 +341,34 @@ class Pool(ABC):
     def may_grant_block(self, executor: ExecutorState) -> bool:
         return self.has_output_room(executor.tasks.values())
 
-    def has_output_room(self, tasks: Iterable[RunTask] = (), max_level: float = 1.0) -> bool:
+    def has_output_room(self, tasks: Collection[RunTask] = (), max_level: float = 1.0) -> bool:
         """An expedited input that is next in the queue, or in `tasks`, waits only for memory."""
         is_urgent = bool(expedited_ids := self.flow.expedited_ids) and any(
             segment.attempt_id in expedited_ids and not segment.path
             for segment in chain(islice(self.queue, 1), *(task.segments for task in tasks))
         )
-        return self.flow.get_fill_level(self._target_index, is_urgent=is_urgent) < max_level
+        table_mask = ALL_TABLES
+        if self._is_fork:  # The slowest branch that gets these rows sets the rate.
+            masks = [t.table_mask for t in tasks] or [s.table_mask for s in islice(self.queue, 1)]
+            table_mask = reduce(operator.or_, masks, 0) or ALL_TABLES
+        for index in self._list_targets(table_mask):
+            if self.flow.get_fill_level(index, is_urgent=is_urgent) >= max_level:
+                return False
+        return True
 
     def get_block_size(self) -> int:
         """Return the size of an output block: about one task of the next stage."""
         limit_bytes = min(_MAX_BLOCK_BYTES, self.flow.get_arena_limit() // 32)
         if not self.counters.output_rows:
             return limit_bytes
-        rows = self.flow.queues[self._target_index].batch_rows
+        rows = self._target_queue.batch_rows
         batch_bytes = int(rows * self.monitor.meter.output_row_bytes) + 4 * KIB
         return min(limit_bytes, max(_MIN_BLOCK_BYTES, batch_bytes))
 
     def build_grant(self, offset: int, size_bytes: int) -> GrantBlock:
-        queue = self.flow.queues[self._target_index]
-        segment_rows = queue.compute_segment_rows(is_ending=self.context.is_out_of_inputs)
+        segment_rows = self._target_queue.compute_segment_rows(
+            is_ending=self.context.is_out_of_inputs
+        )
         return GrantBlock(offset, size_bytes, segment_rows, self._stage_count)
 
     def count_calls(self, executors: list[ExecutorState]) -> int:
@@ -426,19 +475,32 @@ class Pool(ABC):
         return (self.flow.running_limits and self._required_stage_count) or self.plan.stage_count
 
     @property
-    def _target_index(self) -> int:
-        """The stage that gets the output of new blocks."""
-        return self.stage_index + (self._stage_count or len(self.stages))
+    def _target_queue(self) -> SegmentQueue:
+        """Of the queues that get the output of new blocks, the one with the smallest batches."""
+        queues = [self.flow.queues[index] for index in self._list_targets(self._table_mask)]
+        return min(queues, key=operator.attrgetter("batch_rows"))
+
+    def _list_targets(self, table_mask: int) -> list[int]:
+        """Return the stages that get the output of new blocks for these tables."""
+        if 0 < (stage_count := self._stage_count) < len(self.stages):
+            return [self.stage_index + stage_count]
+        return self._list_consumers(table_mask)
+
+    def _list_consumers(self, table_mask: int) -> list[int]:
+        if not self._is_fork:
+            return self.consumer_indexes
+        edges = self.context.tree.get_edges(self.output_index - 1)
+        return [edge.stage_index for edge in edges if edge.table_mask & table_mask]
 
     @property
     def is_ending(self) -> bool:
         """Whether no more rows are expected for this stage."""
         return (
             self.context.is_out_of_inputs
-            and not any(self.flow.queues[: self.stage_index])
             and not any(
-                e.tasks for p in self._pools[: self._pools.index(self)] for e in p.executors
+                self.flow.queues[i] for i in self.context.tree.get_ancestors(self.stage_index)
             )
+            and not any(executor.tasks for p in self.earlier_pools for executor in p.executors)
         )
 
     @property
@@ -469,6 +531,16 @@ class Pool(ABC):
         """Return whether one more executor would run the queued rows sooner."""
         return not starting_count and self._has_idle_core()
 
+    def _has_unclaimed_core(self) -> bool:
+        """Until they are measured, the CPU models of sibling branches divide the cores evenly."""
+        model_count = 1 + sum(
+            not pool.layout.slot_count
+            and any(pool.is_model or not executor.is_ready for executor in pool.executors)
+            for pool in self.sibling_pools
+        )
+        is_alone = model_count == 1 or bool(self.layout.slot_count)
+        return is_alone or len(self.executors) * model_count < self.context.spec.cpu_count
+
     def _has_idle_core(self, min_cores: float = 0.0) -> bool:
         busy_cores = max(min_cores, self.plan.cores_per_executor)
         for pool in self._pools:
@@ -493,6 +565,9 @@ class Pool(ABC):
             max_rows, self._get_max_task_bytes(), flow.isolated_positions, executor.open_segment
         )
         task = RunTask(self.context.generate_id(), segments, row_count)
+        if self._is_fork:
+            masks = [segment.table_mask for segment in segments]
+            task.table_mask = self._table_mask = reduce(operator.or_, masks)
         if flow.running_limits:
             task.stage_count = self._required_stage_count
         if segments[0].is_suspect:

@@ -44,10 +44,7 @@ class PoolSet:
         self._elapsed_s += elapsed_s
         for pool in self.pools:
             pool.handle_tick(elapsed_s)
-        is_changing = context.is_out_of_inputs or any(
-            pool.is_throttled or pool.monitor.is_new or not all(e.is_ready for e in pool.executors)
-            for pool in self.pools
-        )
+        is_changing = context.is_out_of_inputs or any(pool.is_plan_changing for pool in self.pools)
         is_due = is_changing or self._elapsed_s > _STEADY_INTERVAL_S or not self._profiles
         if self.pools and is_due:
             self._replace_plan()
@@ -58,7 +55,7 @@ class PoolSet:
 
     def compute_supply_rate(self, stage_index: int) -> float:
         """Return the rows per second for a stage that could be made beyond those used here."""
-        producer = next((pool for pool in self.pools if pool.output_index == stage_index), None)
+        producer = next((pool for pool in self.pools if stage_index in pool.consumer_indexes), None)
         if producer is None:
             return 0.0
         idle_share = max(0.0, self.plan.idle_cores) / self._context.spec.cpu_count
@@ -86,10 +83,18 @@ class PoolSet:
         awaits_rows = bool(pool.queue or pool.expects_rows)
         profile = pool.monitor.update_profile(is_used=awaits_rows or bool(pool.executors))
         is_idle = not awaits_rows and all(executor.is_idle for executor in pool.executors)
-        if profile.row_rate is None and is_idle and pool.is_ending:
-            # This worker only runs other stages, on rows from its peers.
+        if profile.row_rate is None and ((is_idle and pool.is_ending) or self._is_bypassed(pool)):
+            # This worker only runs other stages, on rows from its peers or for other tables.
             return replace(profile, row_rate=0.0)
         return profile
+
+    def _is_bypassed(self, pool: Pool) -> bool:
+        """Return whether a stage is loaded and has no rows, while another branch is running."""
+        return (
+            not pool.queue
+            and all(executor.is_ready and executor.is_idle for executor in pool.executors)
+            and any(sibling.monitor.is_measured for sibling in pool.sibling_pools)
+        )
 
     def _compute_gains(self) -> PlanGains | None:
         if not self._profiles or any(profile.row_rate is None for profile in self._profiles):
@@ -151,10 +156,11 @@ def _select_pool_class(stage: StageSpec) -> type[Pool]:
 def _build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
     """Return a pool for each stage that the worker can run.
 
-    The pool of a row-wise stage also runs the row-wise stages that follow it on this worker. The
-    pools of those stages stay empty unless the plan splits them off, or a peer sends them rows.
+    The pool of a row-wise stage also runs the row-wise stages that follow it on this worker, up to
+    a fork. The pools of those stages stay empty unless the plan splits them off, or a peer sends
+    them rows.
     """
-    stages, spec = context.stages, context.spec
+    stages, spec, tree = context.stages, context.spec, context.tree
 
     def is_fusible(stage: StageSpec) -> bool:
         return stage.is_fusible and spec.can_run(stage)
@@ -165,11 +171,10 @@ def _build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
         if not spec.can_run(stage):
             continue
         stop = index + 1
-        is_in_order = index in flow.reorder_queues or all(
-            earlier.kind != "flat_map" for earlier in stages[:index]
-        )
+        is_in_order = index in flow.reorder_queues or not tree.is_expanded(index)
         while (
             is_fusible(stage)
+            and tree.list_children(stop - 1) == [stop]
             and is_fusible(stages[stop])
             and (is_in_order or stop not in flow.reorder_queues)
         ):
@@ -177,7 +182,7 @@ def _build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
         pool = _select_pool_class(stage)(context, flow, pools, range(index, stop))
         pools.append(pool)
         if index in fed_indexes:
-            fed_indexes.add(stop)
-            pool.expects_rows = True
+            fed_indexes.update(pool.consumer_indexes)
+            pool.is_supplied = True
     flow.queues[-1].set_consumers(MAX_BATCH_ROWS, 1)
     return pools

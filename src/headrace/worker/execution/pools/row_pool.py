@@ -4,12 +4,17 @@ import math
 from dataclasses import replace
 from functools import cached_property
 
-from headrace.protocol.messages.executor import RunTask, TaskDone
+from headrace.protocol.messages.executor import MarkUnits, RunTask, ShareTask, TaskDone
 from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.units import MIB
+from headrace.worker.commands import SendToExecutor
 from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.attempts.queue import WINDOW_S
 from headrace.worker.execution.pools.executor_state import ExecutorState
-from headrace.worker.execution.pools.part_sizing import add_split_options, record_split_rows
+from headrace.worker.execution.pools.part_sizing import (
+    add_split_options,
+    record_split_rows,
+)
 from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.planning.batches import round_batch_size
 from headrace.worker.planning.profile import StageBounds
@@ -21,6 +26,11 @@ _SLOW_START_FACTOR = 4
 _ENDING_HORIZON_S = 0.5
 # Only an empty queue is below this fill level.
 _EMPTY_LEVEL = 1e-9
+# All cores may decode one long input, which can be cheap enough to outrun the model. If the cores
+# have lately been the limit, the model will catch up, so they run ahead of it instead of idling.
+# See journal/archive-efficiency.md.
+_CPU_BOUND_MEMORY_S = 120.0
+_RUN_AHEAD_BYTES_PER_CORE = 24 * MIB
 
 
 class RowPool(Pool):
@@ -37,6 +47,12 @@ class RowPool(Pool):
     _slow_start_rows = 1
     # When a running task last found the next queue full.
     _backpressure_s = -math.inf
+    # When the cores were last the worker's limit.
+    _cpu_bound_s = -math.inf
+    # The running tasks that have been sent `ShareTask`.
+    _shared_ids: frozenset[int] = frozenset()
+    # Those that have been sent `MarkUnits`.
+    _marked_ids: frozenset[int] = frozenset()
 
     @cached_property
     def _is_source(self) -> bool:
@@ -44,10 +60,26 @@ class RowPool(Pool):
         return any(stage.kind == "flat_map" for stage in self.stages)
 
     @cached_property
-    def _split_index(self) -> int | None:
+    def split_index(self) -> int | None:
         """The index of its splittable stage, whose queue gets the parts of its inputs."""
         indexes = (i for i, s in enumerate(self.stages, self.stage_index) if s.is_splittable)
         return next(indexes, None)
+
+    @property
+    def has_shareable_tasks(self) -> bool:
+        """Whether its running tasks are this worker's last ones for the splittable stage."""
+        return (
+            self.split_index is not None
+            and not (self.queue or self.flow.queues[self.split_index])
+            and any(executor.tasks for executor in self.executors)
+            and self.is_ending
+        )
+
+    @property
+    def idle_core_count(self) -> int:
+        """The further tasks that it could run. Executors beyond `cpu_count` only hide waits."""
+        task_count = sum([len(executor.tasks) for executor in self.executors])
+        return max(0, min(self.plan.executor_count, self.context.spec.cpu_count) - task_count)
 
     @cached_property
     def _has_filter_or_flat_map(self) -> bool:
@@ -61,10 +93,10 @@ class RowPool(Pool):
     @property
     def _awaits_queued_parts(self) -> bool:
         """Whether the next input would only add parts to those that wait for a later pool."""
-        if self._split_index is None or self._split_index == self.stage_index:
+        if self.split_index is None or self.split_index == self.stage_index:
             return False
         is_expedited = next(iter(self.queue)).attempt_id in self.flow.expedited_ids
-        return bool(self.flow.queues[self._split_index]) and not is_expedited
+        return bool(self.flow.queues[self.split_index]) and not is_expedited
 
     @property
     def _surplus_level(self) -> float:
@@ -72,7 +104,9 @@ class RowPool(Pool):
         if self.context.is_out_of_inputs and self.plan.running_count > 1:
             return 1.0  # The last task would otherwise run alone, and cannot fill that queue.
         is_supplied = self.context.now_s < self._backpressure_s + WINDOW_S
-        is_loading = not self.flow.queues[self._target_index].has_consumer
+        is_loading = not all(
+            self.flow.queues[index].has_consumer for index in self._list_targets(self._table_mask)
+        )
         return _EMPTY_LEVEL if is_supplied or is_loading else 0.5
 
     @property
@@ -98,6 +132,41 @@ class RowPool(Pool):
             ready_count = sum([e.is_ready and not e.is_stalled for e in self.executors])
             return self.queue.compute_refill_rows(ready_count)
         return self.batch_rows if self._may_use_core() and self.has_output_room() else 0
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        super().handle_tick(elapsed_s)
+        if self.split_index is not None:
+            self._update_run_ahead()
+            if self.context.is_draining:
+                self._request_markers()
+            if self.idle_core_count:
+                self.share_tasks()
+
+    def share_tasks(self) -> None:
+        """Ask for the rest of the running parts, unless others are queued or still to come."""
+        task_ids = [task_id for executor in self.executors for task_id in executor.tasks]
+        if self.has_shareable_tasks:
+            for executor in self.executors:
+                for task_id in executor.tasks.keys() - self._shared_ids:
+                    self.context.emit(SendToExecutor(executor.executor_id, ShareTask(task_id)))
+            self._shared_ids = frozenset(task_ids)
+
+    def _request_markers(self) -> None:
+        """Let the writers store each finished unit, so that the drain's deadline discards few."""
+        for executor in self.executors:
+            for task_id in executor.tasks.keys() - self._marked_ids:
+                self.context.emit(SendToExecutor(executor.executor_id, MarkUnits(task_id)))
+                self._marked_ids |= {task_id}
+
+    def _update_run_ahead(self) -> None:
+        context = self.context
+        if self.monitor.is_measured and not (self.monitor.is_new or context.has_free_cores):
+            self._cpu_bound_s = context.now_s
+        may_run_ahead = context.now_s < self._cpu_bound_s + _CPU_BOUND_MEMORY_S
+        for index in self.consumer_indexes:
+            is_used = may_run_ahead and bool(context.stages[index].resources)
+            max_bytes = is_used * _RUN_AHEAD_BYTES_PER_CORE * context.spec.cpu_count
+            self.flow.queues[index].run_ahead_bytes = max_bytes
 
     def build_bounds(self) -> StageBounds:
         split_count, split_share = self.monitor.find_split()
@@ -127,7 +196,8 @@ class RowPool(Pool):
 
     def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
         call_rows = super().record_task(executor, task, done)
-        record_split_rows(self.context, done)
+        if self.split_index is not None:
+            record_split_rows(self.context, self.split_index, done)
         next_rows = _SLOW_START_FACTOR * min(call_rows, self._slow_start_rows)
         self._slow_start_rows = min(self._max_rows, max(self._slow_start_rows, next_rows))
         return call_rows
@@ -140,8 +210,9 @@ class RowPool(Pool):
         task.thread_count = self._compute_thread_count(executor) if self.is_model else 0
         if self._has_filter_or_flat_map:
             task.max_heap_bytes = self.compute_max_heap()
-        if self._split_index is not None:
-            add_split_options(self.context, self.flow, self._split_index, task)
+        if self.split_index is not None:
+            running_count = sum([len(other.tasks) for other in self.executors])
+            add_split_options(self.context, self.flow, self.split_index, task, running_count)
         self._send_task(executor, task, task.batch_rows)
 
     def _count_older_tasks(self, executor: ExecutorState) -> int:
@@ -223,7 +294,7 @@ class RowPool(Pool):
         if not (self.context.is_out_of_inputs and has_others):
             return math.inf
         row_count = 0.0
-        for pool in self._pools[: self._pools.index(self)]:
+        for pool in self.earlier_pools:
             if pool.executors:
                 running_rows = sum([executor.task_rows for executor in pool.executors])
                 row_count = (

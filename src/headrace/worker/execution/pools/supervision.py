@@ -37,8 +37,9 @@ from headrace.units import MIB
 from headrace.worker.commands import KillExecutor, SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
+from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.bundles import BundleTracker
-from headrace.worker.execution.attempts.dataflow import Attempt, Dataflow
+from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.attempts.rewrites import RewriteRelay
 from headrace.worker.execution.grants import LARGE_BYTES, GrantQueue
 from headrace.worker.execution.pools.batch_pool import BatchPool
@@ -74,6 +75,7 @@ class Supervision:
         self._bundles = bundles
         self.rewrites = RewriteRelay(context)
         self._failed_ids: list[int] = []
+        self._start_heap_bytes = START_HEAP_BYTES
         # By stage name: the latest successful call that a finished task has reported.
         self._success_times_s: dict[str, float] = {}
         # Unlike the pools' lists, this includes executors that are stopping.
@@ -83,6 +85,10 @@ class Supervision:
 
     def get_pool(self, executor: ExecutorState) -> Pool:
         return self._pools[executor.stage_index]
+
+    def set_inherited_bytes(self, size_bytes: int) -> None:
+        """Grant each start what its process inherits, or its first charge would pass no grant."""
+        self._start_heap_bytes = max(size_bytes, START_HEAP_BYTES)
 
     def settle_failures(self) -> None:
         """Settle the attempts that have failed, together, because each call scans all queues."""
@@ -126,7 +132,7 @@ class Supervision:
     def start_spare(self, pool: Pool, slot_index: int) -> None:
         spare = pool.add_spare(slot_index)
         self.executors[spare.executor_id] = spare
-        self._grants.submit_request("start", pool, spare, START_HEAP_BYTES)
+        self._grants.submit_request("start", pool, spare, self._start_heap_bytes)
 
     def mark_suspects(self, executor: ExecutorState, attempt_ids: Collection[int]) -> None:
         """Make suspects of the executor's rows of `attempt_ids`, before it gives them up.
@@ -187,7 +193,7 @@ class Supervision:
                 self._grants.library_reserve.finish_loading(executor)
                 pool.replacement.record_construction()
                 if pool.is_writer:
-                    self._bundles.send_schema()
+                    self._bundles.send_schemas()
                     self.rewrites.set_writer(executor)
             case AttemptsFailed():
                 for attempt_id, failure in message.failures.items():
@@ -348,7 +354,7 @@ class Supervision:
         self.executors[executor.executor_id] = executor
         if pool.is_writer:
             self._grants.library_reserve.add_library(executor, _WRITER_LIBRARY_BYTES)
-        self._grants.submit_request("start", pool, executor, START_HEAP_BYTES)
+        self._grants.submit_request("start", pool, executor, self._start_heap_bytes)
 
     def _may_start_executor(self, pool: Pool) -> bool:
         # A slot is free only when the process that had it is gone.
@@ -363,8 +369,11 @@ class Supervision:
         if (attempt := self._flow.attempts.get(attempt_id)) is None:
             return
         self._failed_ids.append(attempt_id)
+        # A canary that confirms a stall is no committed input, so it says nothing about the stage.
+        is_confirming = attempt.options and attempt.options.timeout_stage_index is not None
+        role = "probe" if is_confirming else attempt.role
         is_healthy = not pool.runs_user_code or pool.replacement.verify_health(
-            executor.executor_id, failure, attempt.role, self._context.now_s
+            executor.executor_id, failure, role, self._context.now_s
         )
         if not is_healthy and attempt.role in ("canary", "probe"):
             executor.retire()  # The attempt starts again, in another executor.
@@ -387,7 +396,9 @@ class Supervision:
         if pool.runs_user_code:
             executor.record_output(segments)
         if message.returns_block and (offset := executor.take_block()) is not None:
-            self._flow.fill_block(offset, output_index, segments)
+            self._flow.share_block(offset, segments)
+        if message.requeue_offset is None:
+            self._flow.emit_segments(output_index - 1, segments)
         else:
             self._flow.enqueue_segments(output_index, segments)
 

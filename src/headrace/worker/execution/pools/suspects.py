@@ -94,7 +94,7 @@ class SuspectScheduler:
             not (pool.counters.executor_s and pool.call_limit)  # The size of a model is unknown.
             or context.now_s < pool.next_spare_s
             or context.is_draining
-            or self._pools[0].is_throttled
+            or self._flow.is_throttled
             or not self._has_room(monitor.meter.peak_heap_bytes + pool.library_reserve_bytes)
         ):
             return None

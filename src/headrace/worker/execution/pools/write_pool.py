@@ -1,7 +1,8 @@
 """The pool of the write stage. It is never throttled, because every other stage drains into it."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Mapping
 from dataclasses import replace
+from types import MappingProxyType
 
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB
@@ -23,7 +24,7 @@ class WritePool(Pool):
     # Called with the writer's id before each task.
     prepare_writer: Callable[[int], None]
     # Set to `BundleTracker.volatile_ids`.
-    volatile_ids: Collection[int] = ()
+    volatile_ids: Mapping[int, int] = MappingProxyType({})
 
     @property
     def awaits_upload(self) -> bool:
@@ -56,7 +57,9 @@ class WritePool(Pool):
             segment
             for segment in writer.large_segments
             if segment.attempt_id in self.volatile_ids
-            and self.flow.attempts[segment.attempt_id].is_whole
+            and self.flow.attempts[segment.attempt_id].whole_mask
+            & self.volatile_ids[segment.attempt_id]
+            & segment.table_mask
         ]
 
     def _is_exclusive(self, writer: ExecutorState) -> bool:
@@ -68,7 +71,7 @@ class WritePool(Pool):
     def _is_task_due(self) -> bool:
         return (
             self.queue.is_result_due
-            or self._pools[0].is_throttled
+            or self.flow.is_throttled
             or self.is_ending
             or not self.context.admission.is_admitted
             or self.flow.get_fill_level(self.stage_index) >= 0.25

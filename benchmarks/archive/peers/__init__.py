@@ -1,0 +1,1 @@
+"""The archive job in Ray Data and Daft, tuned by hand."""

@@ -1,0 +1,1 @@
+"""Headrace against hand-tuned peers on real video, images and audio."""

@@ -1,0 +1,1 @@
+"""The archive job on many machines, with an account of where each machine's time goes."""

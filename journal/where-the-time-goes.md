@@ -1,0 +1,124 @@
+# Where the time of the archive job goes
+
+## Questions for many machines
+
+One machine has run at most 14 real workers of the archive job. Only more machines can answer these:
+
+1. Do 1,000 real workers start together, and does one coordinator keep them busy?
+2. How long is the tail, when the longest recording is more work than a worker does in the whole job?
+3. What does it cost to lose a third of the machines and the coordinator at once, over a real network?
+
+## Method
+
+`benchmarks.time_breakdown` runs the archive job: H.264 of log-normal length, 2 frames/s at 224×224, two sleeping models that need 80% of their slots, two tables, and 1% damaged files.
+
+**The size is the largest that was available, not the target's:** 254 virtual machines of 8 cores (AMD EPYC) with four workers of 2 cores each, which is 1,016 of the target's 3,000 workers.
+The job is minutes long, not a day. One more machine has the coordinator, and one has MinIO for the tables and `--state`, at 50 ms of round trip.
+
+- The inputs would need 40 Gbit/s, which this network cannot carry. Each machine therefore serves all of them on loopback, with 50 ms of latency. They have no audio. The store's bandwidth is **not measured**.
+- Embeddings have 128 elements, so that one MinIO holds them.
+- The network runs through tunnels on the machines' own cores, and the hosts have other tenants.
+
+**The limit** is the time in which these machines would decode all valid inputs with every core busy, plus the CPU time of the models. Just before the job, each machine times both bare decoders on all its cores and
+keeps the faster. The machines' speeds ranged from 0.82 to 1.20 of their median.
+A machine's shares of time come from `/proc`, once a second. It has finished a phase with the last second in which that stage's processes used the CPU.
+
+## The first table
+
+Commit 99497ffa, one run, seed 21: 5,303 recordings, 659 hours, the longest of 2.5 hours.
+
+| | |
+|---|---|
+| **Time; limit** | **185 s; 139 s** (1.33 times; efficiency 0.75) |
+| *Phases: half of the machines; 90%; the last* | |
+| First frame decoded | 5.2; 5.6; 6.3 s |
+| Three quarters of the cores decode | 7.5; 8.3; 25.8 s |
+| Decoding ends | 159; 164; 170 s |
+| The models end | 156; 159; 165 s (a last call under 20 ms of CPU is missed) |
+| The last commit | 185 s, so the **long tail is 21 s** |
+| *Requests: median; slowest 1%* | |
+| Range of an input, 3.2 MB on average | 52; 69 ms |
+| Write to the store, within the server | under 50 ms; 250 to 500 ms |
+| *Core time up to the 90%* | |
+| Computing: decoders; models; supervisors; the benchmark itself | 81.3; 1.1; 2.7; 0.4% |
+| Sending: the tunnels, and the kernel outside these processes | 2.4% |
+| On disk | 0.0% |
+| Taken by the hosts' other tenants | 3.1% |
+| Waiting for the job to start; for parts, models or inputs; with no work left | 2.1; 4.3; 2.5% |
+| *Why the last were last* | |
+| Until 170 s | More work: six of the last eight machines decoded parts of a recording of 56 minutes. Their speeds were ordinary, 0.84 to 1.12 |
+| From 170 to 185 s | Waiting for others: all 1,016 workers idled while one input was held for a reported partition between two workers. No fault was injected |
+
+From 10 to 110 s, 0.6% of the cores were idle, and decoders had 90%. The coordinator used 0.37 cores and 240 MB. The job read 1.085 times its bytes and computed 1.018 times its rows.
+A tenth of all frames went to a peer's model, 950 MB/s in all. No worker used more than 0.16 of its budget.
+The job succeeded with the expected counts, but **its rows were not compared**: the first verifier read the small files too slowly and ran out of time.
+Two runs on 24 workers were compared in full, without a difference. Both idled for 10 to 12 s before their last commit.
+
+**What it says.** The machines were busy, and within 10% of bare decoders, while they had work. The 46 s above the limit are the start (7 s), the slower cores (about 11 s), the uneven end (12 s) and one held input (16 s).
+A day's job dilutes all but the second, so the supervisors and the frames that cross the network come first for the target, and the tail for every shorter job.
+
+## What the first runs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Two false partitions, one of which held the last input for 16 s | A worker closed an idle link with unread bytes. The event loop reported the reset once, with a message, so the other end offered rows to a dead link until its timeout | ad2c180d, 2dad55a4 |
+| 10 to 12 s of idle cores before the last commit | The coordinator digests a sample of the inputs, and retried their host, which only the workers can reach. The first guess, a writer's open file, was wrong | 3f326e10, and 82d29f59, because the first fix let a short outage empty the next job's replay sample |
+| Decoders were blocked for 10% of their time, and 2,200 to 2,500 ran on 2,032 cores | Probably the further decoders that one sample of a sleeping one added to the plan | 43f80731 and 96ee8a06. A later run had one decoder per core and under 2% blocked; the two were not measured apart |
+| A tenth of the frames cross the network | A recording of 720p decodes 1.8 times as fast as one worker's model takes it | None: they must move unless a worker interleaves inputs |
+
+## A third of the machines and the coordinator at once
+
+Commit 2ddcb9bb, one run, seed 31, on 48 machines (192 workers). At 70 s the workers of 16 machines and the active coordinator were stopped with SIGSTOP. New workers started there 90 s later.
+
+| | |
+|---|---|
+| Time; limit | 252 s; 191 s, or 221 s with the 90 s without those machines |
+| Takeover | 7 s |
+| Idle cores while a third was gone | 33.3 to 33.4%, so the survivors stayed busy, also without a coordinator |
+| Rows computed | 1.046 times, against 1.018 without faults. The difference is 16 machine-seconds per loss |
+| Bytes | 1.103 times |
+| Decoding ends: half of the machines; 90%; the last; the last commit | 243; 245; 246; 252 s |
+
+All 2.3 million rows and 26 error entries of the two tables were right.
+
+## The second table
+
+Commit d691368c, after the fixes above and [running parts](running-parts.md). One run, seed 22, on 254 other machines, whose speeds ranged from 0.61 to 1.37 of their median: 4,508 recordings and 562 hours.
+
+| | |
+|---|---|
+| **Time; limit** | **Not finished at the timeout of 260 s**; 138 s. All but two valid inputs had committed by 160 s, and those by 173 s (1.26 times). From 180 s on, one damaged input remained |
+| *Phases: half of the machines; 90%; the last* | |
+| First frame decoded | 5.3; 6.2; 7.0 s |
+| Three quarters of the cores decode | 8.0; 8.4; 11.5 s |
+| Decoding ends | 150; 153; over 260 s, so the **long tail is over 107 s** |
+| The models end | 148; 150; 167 s |
+| *Requests: median; slowest 1%* | |
+| Range of an input, 3.1 MB on average | 52; 66 ms |
+| Write to the store, within the server | under 50 ms; 0.5 to 1 s |
+| *Core time up to the 90%* | |
+| Computing: decoders; models; supervisors; the benchmark itself | 83.3; 1.2; 2.8; 0.4% |
+| Sending: the tunnels, and the kernel outside these processes | 2.6% |
+| On disk | 0.0% |
+| Taken by the hosts' other tenants | 1.2% |
+| Waiting for the job to start; for parts, models or inputs; with no work left | 2.5; 4.3; 1.7% |
+| *Why the last were last* | |
+| A fault in the data | A recording of 49 minutes with open GOPs was damaged in its middle. Four machines read it one after another, at the rate of one or two cores, from 40, 100, 200 and 260 s on. Their speeds were ordinary |
+
+All 8.1 million rows and 90 error entries were right, and only that input's two entries were missing. No partition was reported. The job read 1.088 times its bytes and computed 1.021 times its rows.
+Running parts raised the writes to the store from 49,000 to 78,000, for 15% fewer hours. The coordinator used 0.29 cores.
+
+90% of the machines finished at 1.11 times the limit, against 1.18 in the first table. The seeds and the machines differ, and the other tenants took 2 points less, so that is no measured gain of the code.
+
+**The hard case.** A part can prove damage only from an IDR picture ([remote MP4](remote-mp4.md#damage)). In an open GOP it asks for an unsplit decode, which reaches the damage on one core, and the attempts that confirm the failure repeat that.
+On four cores of one machine, a damaged recording of 180 s took 30 s and 3.9 times its bytes with open GOPs, and one of 160 s took 9 s and 2.8 times without.
+This limit was known, but its cost was not: it is the job's whole tail. It is a known issue now. Not built: a proof that starts one keyframe earlier and ignores the first GOP's leading pictures.
+
+## What stands in the way
+
+| | Measurement | What would remove it |
+|---|---|---|
+| The tail of a damaged long recording | Over 107 s above | That proof, and confirming attempts that run only the failed part |
+| 8 to 9 points in the steady state, on workers of 2 cores | From 15 to 130 s, decoders had 91 to 92% of the cores and supervisors 2.3%. The models, the tunnels, other tenants and idle time had the rest | Fewer and larger messages, or wider workers, whose supervisor takes 0.6 points ([archive efficiency](archive-efficiency.md)) |
+| 2% of the rows are computed twice | 1.018 and 1.021 times the rows. The damaged inputs' discarded rows and the order probe were not counted apart | |
+| The start | 8 s until the cores are busy | Nothing that matters for a day's job |

@@ -1,0 +1,135 @@
+"""The properties that the headers of a video, audio or image file declare."""
+
+import io
+import re
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+from operator import attrgetter
+from typing import Any, BinaryIO, NamedTuple
+
+import av
+import av.logging
+from av.container import InputContainer
+
+from headrace.errors import MediaError
+from headrace.media.container.streams import (
+    hide_excess,
+    measure_excess,
+    open_headers,
+    select_stream,
+)
+from headrace.media.probe.frame_rate import guess_frame_rate, measure_frame_rate
+from headrace.media.probe.headers import copy_header, open_sparse_reader
+from headrace.media.validation.damage import DamageLog
+from headrace.media.validation.declared_size import ASF_SIGNATURE, read_at
+
+# FFmpeg's name of the codec, by Pillow's name of the format, unless they are equal.
+_IMAGE_CODECS = {"jpeg": "mjpeg", "mpo": "mjpeg", "avif": "av1", "heif": "hevc"}
+# MP4, WAV and AIFF declare all properties outside their packets.
+_FULL_HEADER = re.compile(rb"....ftyp|.{8}(WAVE|AIF[FC])", re.DOTALL)
+
+
+class MediaProperties(NamedTuple):
+    """None is a property that the file lacks or does not declare.
+
+    Attributes:
+        width, height: The size of an upright frame with square pixels.
+        fps: The average frame rate.
+    """
+
+    duration_s: float | None = None
+    width: int | None = None
+    height: int | None = None
+    fps: float | None = None
+    video_codec: str | None = None
+    audio_codec: str | None = None
+
+
+def read_properties(file: BinaryIO, damage: DamageLog) -> MediaProperties:
+    """Describe the streams that the decoders would select in `file`, or raise `MediaError`."""
+    file = open_sparse_reader(file)
+    head = read_at(file, 0, 12)
+    # The check of an ASF file would read all of its packets.
+    if not head.startswith(ASF_SIGNATURE):
+        file = hide_excess(file, measure_excess(file, damage))
+    try:
+        with av.logging.Capture():
+            properties = _read_copied_header(file)
+            # A GIF file can be an animation.
+            if properties is None and not head.startswith(b"GIF8"):
+                properties = _read_image_header(file)
+            if properties is None:
+                probes_packets = not _FULL_HEADER.match(head)
+                find_rate = measure_frame_rate if probes_packets else guess_frame_rate
+                with open_headers(file, probes_packets=probes_packets) as container:
+                    properties = _describe_container(container, file, find_rate)
+    except av.FFmpegError as error:
+        raise MediaError(
+            "the file is corrupt, truncated or not in a supported video, audio or image format: "
+            f"{error.strerror}"
+        ) from error
+    if not (properties.video_codec or properties.audio_codec):
+        raise MediaError("the file has no video or audio stream")
+    return properties
+
+
+def _read_copied_header(file: BinaryIO) -> MediaProperties | None:
+    """Return None unless the header alone has all that FFmpeg would find in the packets."""
+    if header := copy_header(file):
+        with (
+            suppress(av.FFmpegError),
+            open_headers(io.BytesIO(header.data), probes_packets=False) as container,
+        ):
+            # A copied header has no packets from which FFmpeg could guess.
+            properties = _describe_container(container, None, attrgetter("average_rate"))
+            has_video = properties.video_codec is not None
+            if (properties.width and properties.fps) if has_video else properties.audio_codec:
+                return properties._replace(duration_s=header.duration_s or properties.duration_s)
+    return None
+
+
+def _read_image_header(file: BinaryIO) -> MediaProperties | None:
+    from headrace.media.image.pillow import read_image_header
+
+    if not (header := read_image_header(file)):
+        return None
+    format_name, (height, width) = header[0].lower(), header[1]
+    codec_name = _IMAGE_CODECS.get(format_name, format_name)
+    return MediaProperties(width=width, height=height, video_codec=codec_name)
+
+
+def _describe_container(
+    container: InputContainer, file: BinaryIO | None, find_rate: Callable[[Any], Any]
+) -> MediaProperties:
+    video, audio = select_stream(file, container, "video"), select_stream(file, container, "audio")
+    # An estimate from the bit rate of the first packets can be wrong by any factor.
+    is_known = container.duration and container.duration_estimation_method != "bitrate"
+    properties = MediaProperties(
+        duration_s=(container.duration or 0) / av.time_base if is_known else None,
+        video_codec=_get_codec_name(video),
+        audio_codec=_get_codec_name(audio),
+    )
+    if video is None or video.cctx is None:
+        return properties
+    width, height = _compute_display_size(video)
+    fps = float(find_rate(video) or 0)
+    return properties._replace(width=width or None, height=height or None, fps=fps or None)
+
+
+def _get_codec_name(stream: Any) -> str | None:
+    if stream is None:
+        return None
+    return str(stream.cctx.codec.canonical_name) if stream.cctx else "unknown"
+
+
+def _compute_display_size(stream: Any) -> tuple[int, int]:
+    """Return the (width, height) after the container's cropping, aspect ratio and rotation."""
+    decoder, side_data = stream.cctx, stream.cctx.coded_side_data
+    width, height = decoder.width, decoder.height
+    top, bottom, left, right = struct.unpack_from("<4I", side_data.get("frame_cropping", bytes(16)))
+    if top + bottom < height and left + right < width:
+        width, height = width - left - right, height - top - bottom
+    width = round(width * float(stream.sample_aspect_ratio or decoder.sample_aspect_ratio or 1))
+    a, b = struct.unpack_from("2i", side_data.get("display_matrix", bytes(8)))
+    return (height, width) if abs(b) > abs(a) else (width, height)

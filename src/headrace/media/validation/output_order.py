@@ -1,0 +1,51 @@
+"""HEVC pictures that are reordered further than their sequence parameter set allows."""
+
+from typing import Any, NamedTuple
+
+import av
+
+from headrace.media.validation.bitstream import PacketHeaders
+from headrace.media.validation.parameter_sets import ParameterTracker
+
+
+class _Picture(NamedTuple):
+    pts: int
+    gop_index: int
+    headers: PacketHeaders
+
+
+class OutputOrderTracker:
+    """Finds the pictures that the HEVC decoder outputs too early, without an error.
+
+    That happens if a recording with more B-frames was joined without its parameter sets. Timestamps
+    can also step back in a valid stream, so the picture order counts decide.
+    """
+
+    def __init__(self, decoder: Any) -> None:
+        self._is_enabled = decoder.name == "hevc"
+        self._parameters = ParameterTracker(decoder)
+        self._gop_index = 0
+        # By PTS. None stands for several packets with one PTS.
+        self._pending_pictures: dict[int, _Picture | None] = {}
+        self._last_picture: _Picture | None = None
+
+    def add_packet(self, packet: "av.Packet[Any]") -> None:
+        """Record `packet`, before it is decoded."""
+        if not self._is_enabled or (pts := packet.pts) is None:
+            return
+        self._gop_index += packet.is_keyframe
+        picture = _Picture(pts, self._gop_index, self._parameters.inspect_packet(packet))
+        self._pending_pictures[pts] = None if pts in self._pending_pictures else picture
+
+    def check_frame(self, frame: Any) -> bool:
+        """Record the decoder's next `frame`, and return False if it belongs before the last one."""
+        previous, picture = self._last_picture, self._pending_pictures.pop(frame.pts, None)
+        self._last_picture = picture
+        if not (previous and picture and self._parameters.has_independent_keyframes):
+            return True
+        if picture.pts > previous.pts or picture.gop_index != previous.gop_index:
+            return True
+        count, previous_count = (
+            self._parameters.parse_order_count(item.headers) for item in (picture, previous)
+        )
+        return not (count and previous_count and count.is_before(previous_count))

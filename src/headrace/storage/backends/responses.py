@@ -1,0 +1,82 @@
+"""The one classifier of HTTP responses that do not carry what was requested. It does no I/O."""
+
+import re
+
+from headrace.errors import StorageError
+from headrace.storage.backends.bucket_failures import Action, classify_response, find_error_code
+from headrace.storage.backends.http_failures import (
+    Headers,
+    HostUnavailableError,
+    apply_retry_after,
+    build_read_error,
+)
+from headrace.storage.failures import (
+    CredentialsUnavailableError,
+    ObjectNotFoundError,
+    StoreAccessError,
+    StoreUnavailableError,
+    UnexpectedResponseError,
+    is_transient_status,
+)
+from headrace.storage.uri import is_object_store
+
+# How much of a response's body `build_response_error` needs.
+ERROR_BODY_BYTES = 4096
+
+_REGION_CODES = (
+    "AuthorizationHeaderMalformed",
+    "AuthorizationQueryParametersError",
+    "IllegalLocationConstraintException",
+    "InvalidRegion",
+)
+
+
+class WrongRegionError(UnexpectedResponseError):
+    """S3 has named the bucket's `region`, for which the next attempt must be signed."""
+
+    region = ""
+
+
+def needs_error_body(uri: str, headers: Headers) -> bool:
+    return is_object_store(uri) or "xml" in headers.get("Content-Type", "")
+
+
+def may_mean_wrong_region(status: int, body: str) -> bool:
+    return status == 301 or find_error_code(body) in _REGION_CODES
+
+
+def build_response_error(
+    uri: str, status: int, headers: Headers, body: str, action: Action = "read"
+) -> StorageError:
+    """Return the error for a response about `uri`, which is in a bucket or on an HTTP host."""
+    error_type, reason = classify_response(status, body, action)
+    region = headers.get("x-amz-bucket-region", "")
+    error: StorageError
+    if not is_object_store(uri):
+        # A presigned URL has credentials of its own, but shares the key service with other URLs.
+        if error_type is not CredentialsUnavailableError:
+            error_type, reason = _classify_status(status), f"HTTP {status}"
+        error = build_read_error(error_type, uri, reason)
+    elif may_mean_wrong_region(status, body) and re.fullmatch(r"[\w-]+", region, re.ASCII):
+        error = WrongRegionError(
+            f"cannot {action} {uri}: {reason}: the bucket is in the region {region}, which "
+            "AWS_ENDPOINT_URL must serve if it is set"
+        )
+        error.region = region
+    else:
+        error = error_type(f"cannot {action} {uri}: {reason}")
+    if isinstance(error, StoreUnavailableError):
+        error.status = status
+        error.has_error_code = is_object_store(uri) and bool(find_error_code(body))
+    return apply_retry_after(error, headers)
+
+
+def _classify_status(status: int) -> type[StorageError]:
+    if status in (404, 410):
+        return ObjectNotFoundError
+    if status == 407:
+        return StoreAccessError
+    if status in (429, 502, 503, 504):
+        return HostUnavailableError
+    # With 202, the object is not ready yet.
+    return StoreUnavailableError if is_transient_status(status) or status == 202 else StorageError

@@ -1,0 +1,1 @@
+"""Sampling the stacks of a stage with py-spy, for `headrace profile`."""

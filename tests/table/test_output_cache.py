@@ -1,0 +1,23 @@
+"""The files of replays are read once for all workers that have computed the same rows."""
+
+from msgspec.structs import replace
+
+from headrace.table.delta.table_store import TableStore
+from headrace.table.replay.samples import OutputCache
+from tests.support.writer_driver import WriterDriver
+
+
+def test_equal_replays_are_read_once_and_a_different_one_is_read_too(tmp_path):
+    table_path = tmp_path / "table"
+    driver = WriterDriver(str(table_path), tmp_path / "scratch")
+    cache, values = OutputCache(TableStore(str(table_path))), []
+    for attempt_id, value in enumerate([1, 1, 2]):
+        driver.writer.add_segment(attempt_id, 0, "input", (), [{"value": value}], is_replay=True)
+        [event] = driver.wait_for_events()
+        files = replace(event.bundle.locate_output(0), file_digests=event.file_digests)
+        if attempt_id == 1:
+            (table_path / files.paths[0]).unlink()
+        values += cache.read_output("input", files).rows["value"].to_pylist()
+    driver.writer.close()
+
+    assert values == [1, 1, 2]
