@@ -7,8 +7,10 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
+from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.growth.scan_leases import MAX_OPEN_S, SILENCE_TIMEOUT_S
 from headrace.protocol.messages import control
+from headrace.protocol.messages.requests import CancelJob
 from headrace.protocol.messages.scan import (
     ScanFailure,
     ScanResult,
@@ -231,6 +233,41 @@ def test_replacements_share_their_commits():
 
     cluster.idle_workers(MAX_OPEN_S, "a")
     assert (cluster.table.commit_count, len(cluster.table.outputs)) == (1, 5)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize("limit", [None, 8])
+def test_replacements_are_committed_if_a_worker_reconnects_with_the_last_bundle(
+    limit, is_cancelled
+):
+    cluster = GrowingHarness([1], limit=limit)
+    cluster.outcomes = {"stale_outputs": range(5)}
+    cluster.scan_next_range("a")
+    cluster.disconnect_worker("a")
+    cluster.add_worker("a", run_id=RUN_ID)
+    expected_outputs = cluster.held["a"][: -1 if is_cancelled else None]
+    cluster.report_bundle("a", expected_outputs)
+    if is_cancelled:
+        cluster.send_message("client", CancelJob(RUN_ID))
+
+    expected_state = "cancelled" if is_cancelled else "succeeded"
+    assert (cluster.get_status().state, cluster.table.outputs) == (expected_state, expected_outputs)
+
+
+def test_job_fails_without_a_final_commit_if_an_accepted_outcome_is_lost(monkeypatch):
+    cluster = GrowingHarness([1])
+    cluster.scan_next_range("a")
+    with monkeypatch.context() as patch:
+        patch.setattr(CommitQueue, "add_bundle", lambda *_: None)
+        cluster.report_bundle("a", range(3))
+    commits = []
+    monkeypatch.setattr(cluster.table, "apply_commit", commits.append)
+    cluster.finish_inputs("a")
+
+    status = cluster.get_status()
+    assert (status.state, status.remaining_count) == ("failed", 3)
+    assert "3 inputs have no committed outcome" in status.message
+    assert [commit.is_final for commit in commits] == [False]
 
 
 def test_limit_takes_the_first_inputs_and_still_validates_their_object():

@@ -367,8 +367,9 @@ class Run:
 
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
-        if time_s >= self._recovery_end_s:
-            self._growth.advance(time_s, is_stopping=self._result is not None)
+        if time_s >= self._recovery_end_s and self._result is None:
+            self._growth.advance_scans(time_s)
+        self._growth.release_replacements(time_s, is_stopping=self._result is not None)
         # A watching job loads its models and checks its workers before an input arrives.
         expects_inputs = self._has_inputs_to_run or self._watch.is_enabled
         if expects_inputs and self._result is None and time_s >= self._recovery_end_s:
@@ -381,7 +382,7 @@ class Run:
             self.request_stop("failed", message, time_s)
         if self._exiting_ids and (
             self._membership.workers_by_stage[-1]
-            or all(table.commits.is_empty for table in self.tables)
+            or all(table.commits.is_flushed for table in self.tables)
         ):
             self._allow_exits()
         self.rewrites.grant_leases(time_s)
@@ -408,6 +409,9 @@ class Run:
             for table in self.tables
         ]
         if all(are_finished) and not self._is_finishing:
+            if message := self._progress.describe_missing_outcomes():
+                self.request_stop("failed", message, time_s)
+                return self._result
             self._is_finishing = True
             self._outbox.add_command(FinishRun(self._job.job_id))
         return None

@@ -247,7 +247,7 @@ class TableRun:
         self.commits.start_commit(
             elapsed_s,
             is_urgent=is_complete or is_urgent,
-            is_final=is_final,
+            final_positions=self.progress.remaining if is_final else None,
             type_check=type_check if may_check_types else None,
         )
         return is_final and self.commits.is_empty
@@ -258,7 +258,7 @@ class TableRun:
             return True
         self.commits.add_errors(self._error_guard.release_entries(is_complete=False))
         self.commits.start_commit(elapsed_s, is_urgent=True)
-        return self.commits.is_empty
+        return self.commits.is_flushed
 
     def name_table(self, text: str) -> str:
         return name_table(self._spec, self.index, text)

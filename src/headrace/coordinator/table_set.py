@@ -75,7 +75,7 @@ class TableSet:
         indexes = {part.table_index for part in (*report.stored_parts, *report.rejected_parts)}
         grown_indexes = []
         for table in map(self._tables.__getitem__, sorted(indexes)):
-            if not table.is_complete and table.commits.is_empty:
+            if not table.is_complete and table.commits.is_flushed:
                 table.parts.check_ownership_if_due(time_s)
             if table.parts.handle_report(report):
                 grown_indexes.append(table.index)

@@ -158,6 +158,18 @@ class JobProgress:
         self.outcome_count += len(positions)
         self.error_count += positions.intersection_cardinality(self._failed)
 
+    def describe_missing_outcomes(self) -> str:
+        """Return why the job must not succeed, or "" if each input has a durable outcome.
+
+        `TableProgress.remaining` follows finished commits, so it depends on no lease and no queue.
+        """
+        if not (remaining := unite_positions(table.remaining for table in self._tables)):
+            return ""
+        return (
+            f"the coordinator has no work left, but {len(remaining):,} inputs have no committed "
+            "outcome. This is a bug in Headrace. Run the job again to process them."
+        )
+
     def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
         """Return `status` with all counts and statistics.
 

@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from headrace.coordinator.commands import Commit, Outbox
 from headrace.coordinator.commit.replacements import ReplacementBuffer
+from headrace.coordinator.scheduling.pending_tables import unite_positions
 from headrace.protocol.messages.control import ResolveBundle
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry, TypeCheck
@@ -44,6 +45,11 @@ class CommitQueue:
 
     @property
     def is_empty(self) -> bool:
+        """Whether every accepted outcome is durable."""
+        return self.is_flushed and not (self._withheld.bundles or self._withheld.errors)
+
+    @property
+    def is_flushed(self) -> bool:
         """Whether no outcome is left, apart from those that `withhold_positions` has withheld."""
         return not (
             self._in_flight
@@ -97,16 +103,17 @@ class CommitQueue:
         elapsed_s: float,
         *,
         is_urgent: bool,
-        is_final: bool = False,
+        final_positions: BitMap | None = None,
         type_check: TypeCheck | None = None,
     ) -> None:
         """Start a commit if one is due. `is_urgent` waives the interval between commits.
 
+        The commit is the table's final one only if it has all of `final_positions`.
         `type_check` is passed on with the commit that leaves no accepted outcome behind.
         """
         if self._withheld.bundles or self._withheld.errors:
             type_check = None
-        if self._in_flight is not None or (self.is_empty and not type_check):
+        if self._in_flight is not None or (self.is_flushed and not type_check):
             return
         is_urgent = is_urgent or type_check is not None
         interval_s = 0 if is_urgent else min(INTERVAL_SHARE * elapsed_s, MAX_INTERVAL_S)
@@ -120,7 +127,8 @@ class CommitQueue:
         if not (commit.bundles or commit.errors or commit.type_check):
             commit.upcoming_positions = self._replacements.take_upcoming_positions()
         if commit.bundles or commit.errors or commit.type_check or commit.upcoming_positions:
-            commit.is_final = is_final and not self._replacements.held_positions
+            if final_positions is not None:
+                commit.is_final = final_positions <= _list_positions(commit)
             commit.observations, commit.table_index = self._list_observations(), self._table_index
             self._outbox.add_command(commit)
             self._in_flight, self._queued = commit, Commit(commit.job_id, [], [])
@@ -152,3 +160,8 @@ class CommitQueue:
         self._outbox.send_message(
             worker_id, ResolveBundle(self._run_id, bundle.bundle_id, BitMap(), is_held)
         )
+
+
+def _list_positions(commit: Commit) -> BitMap:
+    error_positions = BitMap(entry.position for entry in commit.errors)
+    return unite_positions([error_positions, *(bundle.positions for bundle in commit.bundles)])

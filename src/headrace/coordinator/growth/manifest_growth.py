@@ -18,7 +18,10 @@ from headrace.protocol.messages.status import JobStatus
 
 
 class ManifestGrowth:
-    """Call `advance` after each event. `leases.is_open` holds until the source is exhausted."""
+    """Call `advance_scans` and `release_replacements` after each event.
+
+    `leases.is_open` holds until the source is exhausted.
+    """
 
     def __init__(
         self,
@@ -84,32 +87,9 @@ class ManifestGrowth:
                 self._next_replacement_s = min(self._next_replacement_s, time_s + MAX_OPEN_S)
         self._withhold_outcomes(includes_replaced=True)
 
-    def advance(self, time_s: float, *, is_stopping: bool) -> None:
-        if self._leases.is_open and not is_stopping:
-            self._advance_scans(time_s)
-        is_due = is_stopping or self._leases.is_complete or time_s >= self._next_replacement_s
-        if is_due and any(self._replaced):
-            self._next_replacement_s = time_s + MAX_OPEN_S
-            self._withhold_outcomes(includes_replaced=False)
-            if not (is_stopping or self._leases.is_complete):
-                self._withhold_outcomes(includes_replaced=True)
-
-    def fill_status(self, status: JobStatus) -> JobStatus:
+    def advance_scans(self, time_s: float) -> None:
         if not self._leases.is_open:
-            return status
-        count = self.scans.pending_count
-        scanned_count = self.scans.object_count - count
-        return replace(status, unscanned_count=count, scanned_count=scanned_count, eta_s=None)
-
-    def _withhold_outcomes(self, *, includes_replaced: bool) -> None:
-        for table, replaced in zip(self._tables, self._replaced, strict=True):
-            withheld = self._unconfirmed | (replaced if includes_replaced else BitMap())
-            table.commits.withhold_positions(withheld)
-
-    def _awaits_sample(self) -> bool:
-        return any(table.awaits_sample for table in self._tables)
-
-    def _advance_scans(self, time_s: float) -> None:
+            return
         scans = self.scans
         allowed_count = max(table.progress.allowed_count for table in self._tables)
         if allowed_count == 0 and not self._awaits_sample():
@@ -132,3 +112,26 @@ class ManifestGrowth:
             scans.grant_other_leases(
                 time_s, needs_inputs=needs_inputs, max_open_count=max_open_count
             )
+
+    def release_replacements(self, time_s: float, *, is_stopping: bool) -> None:
+        is_due = is_stopping or self._leases.is_complete or time_s >= self._next_replacement_s
+        if is_due and any(self._replaced):
+            self._next_replacement_s = time_s + MAX_OPEN_S
+            self._withhold_outcomes(includes_replaced=False)
+            if not (is_stopping or self._leases.is_complete):
+                self._withhold_outcomes(includes_replaced=True)
+
+    def fill_status(self, status: JobStatus) -> JobStatus:
+        if not self._leases.is_open:
+            return status
+        count = self.scans.pending_count
+        scanned_count = self.scans.object_count - count
+        return replace(status, unscanned_count=count, scanned_count=scanned_count, eta_s=None)
+
+    def _withhold_outcomes(self, *, includes_replaced: bool) -> None:
+        for table, replaced in zip(self._tables, self._replaced, strict=True):
+            withheld = self._unconfirmed | (replaced if includes_replaced else BitMap())
+            table.commits.withhold_positions(withheld)
+
+    def _awaits_sample(self) -> bool:
+        return any(table.awaits_sample for table in self._tables)
