@@ -7,7 +7,7 @@ import pytest
 
 from headrace.errors import ConfigurationError, MediaError
 from headrace.media.audio import AudioDecoder
-from tests.support.media_files import build_tone, encode_audio
+from tests.support.media_files import build_tone, encode_audio, open_output
 
 
 def decode_audio(data, window_s=1.0):
@@ -79,7 +79,7 @@ def test_sample_rate_and_layout_change_in_mid_stream():
 
 def test_gap_in_recording_starts_a_window_at_the_right_time():
     file = io.BytesIO()
-    with av.open(file, "w", "matroska") as container:
+    with open_output(file, "matroska") as container:
         stream = container.add_stream("pcm_f32le", rate=16_000, layout="mono")
         for start_s in (0, 3600):
             frame = av.AudioFrame.from_ndarray(build_tone(1.5, 16_000), "flt", "mono")

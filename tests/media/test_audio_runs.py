@@ -14,7 +14,7 @@ from headrace.media.container import audio_runs
 from headrace.media.container.audio_runs import AudioRunDecoder
 from headrace.media.container.streams import open_stream
 from headrace.media.validation.damage import DamageLog
-from tests.support.media_files import build_tone, encode_audio
+from tests.support.media_files import build_tone, encode_audio, open_output
 
 FORMATS = [("mp3", "libmp3lame"), ("flac", "flac"), ("ogg", "libopus"), ("mp4", "aac")]
 
@@ -36,7 +36,7 @@ def decode_each_packet(data):
 def encode_packets(timestamps, packet_length, container_format):
     """Return 16 kHz noise whose packets have `timestamps`, in samples."""
     file, generator = io.BytesIO(), random.Random(0)
-    with av.open(file, "w", container_format) as container:
+    with open_output(file, container_format) as container:
         stream = container.add_stream("pcm_s16le", rate=16_000, layout="mono")
         container.start_encoding()
         for timestamp in timestamps:

@@ -9,7 +9,13 @@ from PIL import Image
 from headrace.errors import ConfigurationError, MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.storage.reader import open_version
-from tests.support.media_files import build_noise, build_tone, encode_audio, encode_video
+from tests.support.media_files import (
+    build_noise,
+    build_tone,
+    encode_audio,
+    encode_video,
+    open_output,
+)
 from tests.support.media_parts import StoredObject
 
 
@@ -68,7 +74,7 @@ def test_segment_without_samples_gives_no_rows(start_s, end_s):
 
 def test_segment_spans_a_gap():
     file = io.BytesIO()
-    with av.open(file, "w", "matroska") as container:
+    with open_output(file, "matroska") as container:
         stream = container.add_stream("pcm_f32le", rate=16_000, layout="mono")
         for start_s in (0, 100, 200):
             frame = av.AudioFrame.from_ndarray(build_tone(1, 16_000), "flt", "mono")

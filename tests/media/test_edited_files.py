@@ -15,6 +15,7 @@ from tests.support.media_files import (
     encode_audio,
     encode_video,
     join_videos,
+    open_output,
 )
 
 PICTURES = build_noise(36)
@@ -131,7 +132,7 @@ def test_av1_part_without_color_tags_does_not_inherit_them(monkeypatch):
 
 def test_audio_track_without_a_decoder_is_ignored():
     file = io.BytesIO()
-    with av.open(file, "w", "mov") as container:
+    with open_output(file, "mov") as container:
         for stream in [container.add_stream("aac", rate=48_000, layout="mono") for _ in range(2)]:
             frame = av.AudioFrame.from_ndarray(build_tone(1, 48_000), "fltp", "mono")
             frame.sample_rate, frame.pts = 48_000, 0

@@ -84,6 +84,7 @@ def test_transparent_pixels_become_white(mode, options):
 def test_icc_profile_is_converted_to_srgb_whatever_its_name():
     srgb_profile = ImageCms.ImageCmsProfile(ImageCms.createProfile("sRGB")).tobytes()
     profile = bytearray(srgb_profile)
+    profile[24:36] = bytes(12)  # The time of its creation.
     profile[srgb_profile.index(b"rXYZ")], profile[srgb_profile.index(b"bXYZ")] = b"br"
 
     image = decode_image(encode_image(IMAGE, "PNG", icc_profile=bytes(profile)))

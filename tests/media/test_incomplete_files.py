@@ -19,6 +19,7 @@ from tests.support.media_files import (
     encode_audio,
     encode_video,
     make_encoder_deterministic,
+    open_output,
 )
 from tests.support.media_parts import StoredObject
 
@@ -32,7 +33,7 @@ def decode_rows(decoder, data):
 
 def encode_with_pcm(container_format, codec, pixel_format="yuv420p", amplitude=1):
     file = io.BytesIO()
-    with av.open(file, "w", container_format) as container:
+    with open_output(file, container_format) as container:
         video = container.add_stream(codec, rate=25)
         video.cctx.width, video.cctx.height, video.cctx.pix_fmt = 64, 48, pixel_format
         make_encoder_deterministic(video)

@@ -9,7 +9,13 @@ import pytest
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.media.video import VideoDecoder
-from tests.support.media_files import build_noise, build_tone, encode_audio, encode_video
+from tests.support.media_files import (
+    build_noise,
+    build_tone,
+    encode_audio,
+    encode_video,
+    open_output,
+)
 
 
 def encode_transport_stream(**options):
@@ -57,7 +63,7 @@ def test_chained_ogg_may_stop_anywhere(size_bytes, expected_count):
 
 def test_longer_second_stream_is_no_later_part():
     file = io.BytesIO()
-    with av.open(file, "w", "mpegts") as container:
+    with open_output(file, "mpegts") as container:
         streams = [container.add_stream("mpeg2video", 25, width=w, height=48) for w in (64, 32)]
         for index, picture in enumerate(build_noise(100)):
             for stream in streams if index < 25 else streams[1:]:

@@ -16,7 +16,13 @@ from headrace.media.validation.bitstream import HeaderParser
 from headrace.media.video import VideoDecoder
 from headrace.storage import reader
 from headrace.storage.reader import open_version
-from tests.support.media_files import build_noise, copy_packets, encode_video, join_videos
+from tests.support.media_files import (
+    build_noise,
+    copy_packets,
+    encode_video,
+    join_videos,
+    open_output,
+)
 from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
 HEIGHT, WIDTH = 96, 128
@@ -310,7 +316,7 @@ def encode_with_one_changed_set(is_keyframe):
         for change in ("", "chroma-qp-offset=6")
     ]
     file = io.BytesIO()
-    with av.open(file, "w", "mp4") as container:
+    with open_output(file, "mp4") as container:
         sources = [av.open(io.BytesIO(part)) for part in parts]
         stream = container.add_stream_from_template(sources[0].streams[0])
         (unit,) = (

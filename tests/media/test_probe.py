@@ -23,6 +23,7 @@ from tests.support.media_files import (
     copy_packets,
     encode_audio,
     encode_video,
+    open_output,
 )
 from tests.support.media_parts import StoredObject
 
@@ -179,7 +180,7 @@ def test_audio_file_has_no_video_properties(container_format, codec, expected):
 @pytest.mark.parametrize(("container_format", "codec"), [("mp3", "mp3"), ("mp4", "aac")])
 def test_cover_art_is_no_video(container_format, codec):
     file = io.BytesIO()
-    with av.open(file, "w", container_format) as container:
+    with open_output(file, container_format) as container:
         audio = container.add_stream(codec, rate=48_000, layout="mono")
         cover = container.add_stream("png")
         cover.cctx.height, cover.cctx.width, cover.cctx.pix_fmt = 48, 64, "rgb24"

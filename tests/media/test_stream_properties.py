@@ -19,6 +19,7 @@ from tests.support.media_files import (
     copy_packets,
     encode_video,
     join_videos,
+    open_output,
 )
 
 
@@ -28,7 +29,7 @@ def decode_frames(data, **options):
 
 def filter_bitstream(data, description):
     file = io.BytesIO()
-    with av.open(io.BytesIO(data)) as source, av.open(file, "w", "mpegts") as container:
+    with av.open(io.BytesIO(data)) as source, open_output(file, "mpegts") as container:
         stream = container.add_stream_from_template(source.streams[0])
         context = BitStreamFilterContext(description, source.streams[0], stream)
         for packet in filter(lambda packet: packet.size, source.demux()):
@@ -115,7 +116,7 @@ def test_first_audio_track_with_the_most_channels_is_decoded(
 ):
     """A track without a layout is declared as stereo, and has no packets."""
     file = io.BytesIO()
-    with av.open(file, "w", container_format) as container:
+    with open_output(file, container_format) as container:
         streams = [container.add_stream("ac3", 48_000, layout=name or "stereo") for name in layouts]
         for index, stream in enumerate(streams):
             stream.disposition = av.stream.Disposition.default
@@ -188,7 +189,7 @@ def test_segment_after_a_join_of_open_gops_has_the_indices_of_a_full_decode(
     options = {"x264-params": parameters, "x265-params": f"log-level=none:pools=none:{parameters}"}
     key = f"{codec[3:]}-params"
     data = encode_video(
-        build_noise(150, 16, 16), codec=codec, codec_attributes={"options": {key: options[key]}}
+        build_noise(150, 16, 32), codec=codec, codec_attributes={"options": {key: options[key]}}
     )
     data = copy_packets(data, container_format, remove_gop)
     expected_rows = list(VideoDecoder()({"data": data}))[-5:]

@@ -17,6 +17,7 @@ from tests.support.media_files import (
     encode_audio,
     encode_video,
     make_encoder_deterministic,
+    open_output,
 )
 
 SAMPLE_RATE = 48_000
@@ -29,7 +30,7 @@ def encode_markers(
 ):
     """Return a file with a white frame and a tone, both one second before `duration_s`."""
     file = io.BytesIO()
-    with av.open(file, "w", container_format, container_options=options) as container:
+    with open_output(file, container_format, options) as container:
         video = container.add_stream("libx264", rate=25)
         video.cctx.width = video.cctx.height = 16
         video.cctx.options = {"x264-params": f"keyint=25:b-adapt=0:bframes={b_frame_count}"}
@@ -92,7 +93,7 @@ def shift_pes_timestamps(data, pids, compute_shift_s):
 def remux_parts(data, container_format, list_shifts_s, part_count=1):
     """Repeat the packets of `data`, each with the shifts of its PTS and DTS."""
     file = io.BytesIO()
-    with av.open(file, "w", container_format) as container:
+    with open_output(file, container_format) as container:
         streams, last_dts = None, {}
         for part_index in range(part_count):
             with av.open(io.BytesIO(data)) as source:
@@ -230,7 +231,7 @@ def test_late_stream_keeps_its_start_time(container_format, starts_s):
 @pytest.mark.parametrize("shifted_pid", [VIDEO_PID, VIDEO_PID + 1])
 def test_clock_of_another_program_is_ignored(shifted_pid):
     file = io.BytesIO()
-    with av.open(file, "w", "mpegts") as container:
+    with open_output(file, "mpegts") as container:
         streams = [container.add_stream("mpeg2video", rate=25) for _ in range(2)]
         for stream, side in zip(streams, (32, 16), strict=True):
             stream.cctx.width = stream.cctx.height = side
@@ -266,7 +267,7 @@ def split_program(data):
 
 def encode_at_rate(container_format, rate, frame_count):
     file = io.BytesIO()
-    with av.open(file, "w", container_format) as container:
+    with open_output(file, container_format) as container:
         stream = container.add_stream("mpeg2video", rate=rate)
         stream.cctx.width = stream.cctx.height = 16
         frame = av.VideoFrame.from_ndarray(build_noise(1, 16, 16)[0], "rgb24")
@@ -291,7 +292,7 @@ def test_fps_keeps_the_first_frame_of_each_second(container_format, rate):
 def test_fps_at_the_frame_rate_keeps_frames_with_rounded_timestamps(container_format, rate):
     with av.open(io.BytesIO(encode_at_rate("matroska", rate, 100))) as source:
         file = io.BytesIO()
-        with av.open(file, "w", container_format) as container:
+        with open_output(file, container_format) as container:
             stream = container.add_stream_from_template(source.streams[0])
             for packet in filter(lambda packet: packet.size, source.demux()):
                 packet.stream = stream
@@ -327,7 +328,7 @@ def encode_in_decoding_order(codec, container_format, pts_delay):
     attributes = {"max_b_frames": 3, "options": options}
     pictures = [np.roll(build_noise(1)[0], index, axis=1) for index in range(24)]
     data, file = encode_video(pictures, codec=codec, codec_attributes=attributes), io.BytesIO()
-    with av.open(io.BytesIO(data)) as source, av.open(file, "w", container_format) as container:
+    with av.open(io.BytesIO(data)) as source, open_output(file, container_format) as container:
         stream = container.add_stream_from_template(source.streams[0])
         for index, packet in enumerate(packet for packet in source.demux() if packet.size):
             packet.time_base, packet.stream = Fraction(1), stream
@@ -361,7 +362,7 @@ def test_audio_times_never_decrease_at_an_overlap():
 @pytest.mark.parametrize("burst_packet_count", [10, 25])
 def test_audio_that_arrived_in_bursts_has_whole_windows(burst_packet_count):
     file = io.BytesIO()
-    with av.open(file, "w", "matroska") as container:
+    with open_output(file, "matroska") as container:
         stream = container.add_stream("pcm_s16le", rate=16_000, layout="mono")
         for index in range(500):
             packet = av.Packet(bytes(640))
@@ -398,7 +399,7 @@ def test_time_advances_across_parts_of_one_frame(codec, tolerance_s):
 @pytest.mark.parametrize("pause_index", range(20, 27))
 def test_time_continues_after_a_pause_in_reordered_video(pause_index, pause_s):
     file = io.BytesIO()
-    with av.open(file, "w", "mpegts") as container:
+    with open_output(file, "mpegts") as container:
         stream = container.add_stream("libx264", rate=25)
         stream.cctx.width = stream.cctx.height = 16
         stream.cctx.options = {"x264-params": "keyint=25:scenecut=0:b-adapt=0:bframes=3"}
@@ -527,7 +528,7 @@ def test_timestamp_that_ffmpeg_gives_to_the_previous_frame_is_ignored(codec, b_f
 @pytest.mark.parametrize("b_frame_count", [0, 2])
 def test_mpeg4_frames_without_a_duration_advance_in_mpeg_ps(b_frame_count):
     rate, file = Fraction(30_000, 1001), io.BytesIO()
-    with av.open(file, "w", "vob") as container:
+    with open_output(file, "vob") as container:
         stream = container.add_stream("mpeg4", rate=rate, width=64, height=48)
         stream.cctx.max_b_frames = b_frame_count
         make_encoder_deterministic(stream)

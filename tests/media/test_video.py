@@ -18,6 +18,8 @@ from tests.support.media_files import (
     build_tone,
     encode_audio,
     encode_video,
+    make_encoder_deterministic,
+    open_output,
     sample_quadrants,
 )
 
@@ -298,11 +300,12 @@ def test_implausible_sample_aspect_ratio_is_refused():
 
 def test_largest_of_several_video_streams_is_decoded():
     file = io.BytesIO()
-    with av.open(file, "w", "mp4") as container:
+    with open_output(file, "mp4") as container:
         streams = [container.add_stream("mjpeg", rate=25) for _ in range(3)]
         for stream, side in zip(streams, (16, 48, 32), strict=True):
             stream.cctx.width, stream.cctx.height, stream.cctx.pix_fmt = side, side, "yuvj420p"
             stream.disposition = av.stream.Disposition.default
+            make_encoder_deterministic(stream)
         for stream in streams:
             container.mux(stream.encode(av.VideoFrame.from_ndarray(PICTURE, "rgb24")))
 

@@ -1,8 +1,10 @@
 """Encoders for the media files that tests decode."""
 
 import io
+import os
 import re
 import tempfile
+from contextlib import contextmanager
 from fractions import Fraction
 
 import av
@@ -35,6 +37,23 @@ def build_noise(frame_count, height=48, width=64):
     return list(np.random.default_rng(0).integers(0, 256, (frame_count, height, width, 3), "uint8"))
 
 
+@contextmanager
+def preserve_scheduling_policy():
+    """Under root, SVT-AV1 gives the calling thread SCHED_FIFO, which child processes inherit."""
+    policy, parameters = os.sched_getscheduler(0), os.sched_getparam(0)
+    try:
+        yield
+    finally:
+        os.sched_setscheduler(0, policy, parameters)
+
+
+def open_output(file, container_format, options=None):
+    """Open a muxer that writes no random identifiers, as Matroska, Ogg and MXF otherwise have."""
+    container = av.open(file, "w", container_format, container_options=options)
+    container.flags |= av.container.Flags.bitexact.value
+    return container
+
+
 def make_encoder_deterministic(stream):
     """Make the output independent of the core count, and of what the heap contains."""
     stream.cctx.thread_count = 1
@@ -42,8 +61,11 @@ def make_encoder_deterministic(stream):
         # The AVX-512 code of its rate control reads uninitialized memory.
         stream.cctx.options = {**stream.cctx.options, "x264opts": "cpu-independent=1"}
     elif stream.cctx.name == "libx265":
-        # So does its search for the weights of a prediction.
-        parameters = f"{stream.cctx.options.get('x265-params', 'log-level=none')}:weightp=0"
+        # So do its search for the weights of a prediction, and any picture that is one CTU wide.
+        ctu_size = max(size for size in (16, 32, 64) if size < stream.cctx.width)
+        ctu_size = min(ctu_size, 1 << stream.cctx.height.bit_length() - 1)
+        parameters = stream.cctx.options.get("x265-params", "log-level=none")
+        parameters += f":weightp=0:ctu={ctu_size}"
         stream.cctx.options = {**stream.cctx.options, "x265-params": parameters}
 
 
@@ -62,8 +84,8 @@ def encode_video(
 ):
     """Encode RGB `pictures`. `timestamps` are in units of 1/25 s."""
     # With "faststart", the MP4 muxer opens its output a second time by name.
-    with tempfile.NamedTemporaryFile() as file:
-        container = av.open(file.name, "w", container_format, container_options=container_options)
+    with preserve_scheduling_policy(), tempfile.NamedTemporaryFile() as file:
+        container = open_output(file.name, container_format, container_options)
         stream = container.add_stream(codec, rate=25)
         stream.cctx.height, stream.cctx.width, _ = pictures[0].shape
         stream.cctx.pix_fmt = pixel_format
@@ -90,7 +112,7 @@ def encode_video(
 def copy_packets(data, container_format, select_packets):
     """Remux the packets of the first stream that `select_packets` returns."""
     file = io.BytesIO()
-    with av.open(io.BytesIO(data)) as source, av.open(file, "w", container_format) as container:
+    with av.open(io.BytesIO(data)) as source, open_output(file, container_format) as container:
         stream = container.add_stream_from_template(source.streams[0])
         for packet in select_packets([item for item in source.demux(0) if item.size]):
             packet.stream = stream
@@ -101,7 +123,7 @@ def copy_packets(data, container_format, select_packets):
 def join_videos(parts, container_format, *, repeats_parameters):
     """Join the MPEG-TS `parts`. Without `repeats_parameters`, each has its parameter sets once."""
     file, stream, end_pts = io.BytesIO(), None, 0
-    with av.open(file, "w", container_format) as container:
+    with open_output(file, container_format) as container:
         for part in parts:
             with av.open(io.BytesIO(part)) as source:
                 stream = stream or container.add_stream_from_template(source.streams[0])
@@ -128,7 +150,7 @@ def build_tone(duration_s, sample_rate):
 
 def encode_audio(channels, sample_rate, container_format="wav", codec="pcm_s16le"):
     file = io.BytesIO()
-    with av.open(file, "w", container_format) as container:
+    with open_output(file, container_format) as container:
         _add_audio(container, channels, sample_rate, codec)
     return file.getvalue()
 
