@@ -570,3 +570,17 @@ def test_small_errors_of_mpeg_timestamps_do_not_grow(compute_shift_s):
     times_s = list_times(shift_pes_timestamps(data, [VIDEO_PID], compute_shift_s))
 
     assert times_s == pytest.approx(list_times(data), abs=0.041)
+
+
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+@pytest.mark.parametrize("codec", ["libx264", "mpeg1video", "mpeg2video"])
+@pytest.mark.parametrize("container_format", ["mpeg", "vob"])
+def test_mpeg_ps_has_exact_times_for_any_packet_sizes(container_format, codec, b_frame_count):
+    """The seed decides the packets' sizes, and so which headers span two PES packets."""
+    options = {"codec": codec, "codec_attributes": {"max_b_frames": b_frame_count}}
+    for seed in range(40):
+        shape = (30, *[(32, 32), (48, 64)][seed % 4 == 2], 3)
+        pictures = list(np.random.default_rng(seed).integers(0, 256, shape, "uint8"))
+        data = encode_video(pictures, container_format=container_format, **options)
+
+        assert list_times(data) == pytest.approx(np.arange(30) / 25), f"seed={seed}"

@@ -22,7 +22,7 @@ def demux_stream(source: OpenStream, on_error: Callable[[str], None]) -> Iterato
     if source.has_discontinuities:
         packets = demux_program(source, on_error)
         if source.stream.type == "video":
-            packets = repair_timestamps(packets, source.stream)
+            packets = repair_timestamps(packets, source)
         packets = remove_restarts(packets)
         return (packet for packet in packets if packet.stream_index == source.stream.index)
     if source.format_name == "ivf":
