@@ -344,3 +344,14 @@ def test_damage_in_the_last_ten_packets_never_gives_a_short_result():
     with suppress(MediaError):
         rows = VideoDecoder()({"data": copy_packets(data, "mpegts", damage_packets)})
         assert len(list(rows)) == 20
+
+
+@pytest.mark.parametrize("audio_s", [0, 1])
+def test_zeroed_asf_payload_headers_never_give_a_short_result(audio_s):
+    data = encode_video(build_noise(FRAME_COUNT), audio_s=audio_s, **VIDEO_FORMATS["asf"])
+    offsets = [start + shift for start in list_packet_offsets(data) for shift in range(1, 30)]
+
+    lengths = {measure_length("asf", overwrite_bytes(data, item, bytes(2048))) for item in offsets}
+
+    assert measure_length("asf", data) == FRAME_COUNT
+    assert lengths <= {None, FRAME_COUNT}

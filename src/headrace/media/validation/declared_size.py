@@ -12,6 +12,7 @@ from typing import BinaryIO
 
 from headrace.errors import MediaError
 from headrace.media.container.files import open_view, search_file
+from headrace.media.validation.asf_packets import has_invalid_packet
 
 _HEAD_BYTES = 4096
 _FIRST_BOX_TYPES = (b"ftyp", b"styp", b"moov", b"mdat", b"wide", b"free", b"skip")
@@ -272,12 +273,15 @@ def _read_asf_size(file: BinaryIO, file_bytes: int) -> int | None:
     end_offset: int = offset + size_bytes
     packet_bytes = (size_bytes - _ASF_DATA_HEADER_BYTES) // packet_count
     if end_offset <= file_bytes and packet_bytes > 0:
-        # FFmpeg skips a packet without the error correction flags that the others start with.
         offsets = range(
             offset + _ASF_DATA_HEADER_BYTES, end_offset - packet_bytes + 1, packet_bytes
         )
+        # FFmpeg skips a packet without the error correction flags that the others start with.
         flags = {read_at(file, packet_offset, 1) for packet_offset in offsets}
-        if b"\x82" in flags and len(flags) > 1:
+        packets = (read_at(file, packet_offset, packet_bytes) for packet_offset in offsets)
+        if (b"\x82" in flags and len(flags) > 1) or has_invalid_packet(
+            read_at(file, 0, offset), packets
+        ):
             raise MediaError("the file is corrupt: a data packet has an invalid header")
     return end_offset
 
