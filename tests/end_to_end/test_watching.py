@@ -382,3 +382,27 @@ def test_interrupted_command_keeps_its_commits(tmp_path, table):
 
     assert process.returncode == 130
     assert sorted(read_columns(table, ["value"])) == [(1,), (3,)]
+
+
+def test_filter_does_not_remember_the_rows_of_an_earlier_version(watch, inbox, table):
+    class Deduplicator:
+        def __init__(self):
+            self.uri, self.words = None, set()
+
+        def __call__(self, row):
+            if row["uri"] != self.uri:
+                self.uri, self.words = row["uri"], set()
+            return row["word"] not in self.words and not self.words.add(row["word"])
+
+    def split_words(row):
+        return [{"uri": row["uri"], "word": word} for word in bytes(row["data"]).decode().split()]
+
+    (inbox / "a").write_text("one one two")
+    words = hr.read_files(f"{inbox}/*").fetch().flat_map(split_words)
+    job = watch(words.filter(Deduplicator, max_concurrency=1).write_delta(table))
+    wait_for_texts(job, table, {"a": "one two"})
+
+    (inbox / "a").write_text("two two three")
+    wait_until(job, lambda: "three" in read_texts(table).get("a", ""))
+
+    assert read_texts(table) == {"a": "two three"}

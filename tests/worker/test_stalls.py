@@ -181,3 +181,26 @@ def test_pool_with_a_detached_executor_is_not_split_for_its_last_inputs(pools):
     pool.detach_executor(pool.executors[0])
 
     assert pool.build_bounds().task_count == math.inf
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected_names"), [("filter", ["stage"]), ("flat_map", ["stage"]), ("map", [])]
+)
+def test_executor_that_may_remember_discarded_rows_gets_no_further_task(kind, expected_names):
+    stages = [StageSpec(name="stage", kind=kind), StageSpec(name="write", kind="write")]
+    driver = WorkerDriver(stages, None, {"stage": 300 * MIB})  # It fits only once.
+    records = [InputRecord(position, str(position), "", b"row") for position in range(1000)]
+    driver.send_event(GrantLease("run", records))
+    while len(segments := driver.list_messages(RunTask)[-1].segments) < 3:
+        task = driver.list_messages(RunTask)[-1]
+        done = TaskDone(task.task_id, 0.001, 300 * MIB, row_count=len(segments))
+        driver.send_executor_message("stage", done)
+        driver.advance_time(0.1)
+    driver.statuses["stage"] = ExecutorStatus(1, 0, segments[1].attempt_id, 1)
+
+    driver.advance_time(20)
+    assert driver.killed_names == []
+    driver.finish_task("stage")
+
+    assert driver.killed_names == expected_names
+    assert driver.list_messages(RunTask)[-1].segments[0].attempt_id == segments[0].attempt_id

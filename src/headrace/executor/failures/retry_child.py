@@ -8,6 +8,7 @@ from multiprocessing.connection import Connection
 from typing import NamedTuple
 
 from headrace.batch.class_state import load_values
+from headrace.batch.columns import Row
 from headrace.batch.pickler import pickle_value
 from headrace.errors import ManifestError, MediaError, StageContractError, StorageError
 from headrace.executor.failures.classification import (
@@ -47,6 +48,13 @@ class CallFailure(NamedTuple):
         return error
 
 
+class Reply(NamedTuple):
+    """An output row of a call, or its end. Both processes count the calls, from 1."""
+
+    call_id: int
+    value: Row | CallFailure | None
+
+
 def _describe_failure(error: BaseException, call_id: str) -> CallFailure:
     default_class = OSError if involves_os_error(error) else Exception
     return CallFailure(
@@ -71,17 +79,17 @@ def serve_parent() -> None:
     directory, sys.path[:], stage = load_values(connection.recv_bytes())
     exempt_imports()
     os.chdir(directory)
-    call_index = -1
-    capture_subprocess_stderr(lambda: str(call_index))
+    call_id = 0
+    capture_subprocess_stderr(lambda: str(call_id))
     chain = StageChain([stage])
     failure: CallFailure | None = None
     while True:
-        connection.send_bytes(pickle_value(failure))
+        connection.send_bytes(pickle_value(Reply(call_id, failure)))
         data, failure = connection.recv_bytes(), None
-        call_index += 1
+        call_id += 1
         try:
             for row in chain.transform_rows(map(load_values, [data])):
-                connection.send_bytes(pickle_value(row))
+                connection.send_bytes(pickle_value(Reply(call_id, row)))
                 del row
         except BaseException as error:
-            failure = _describe_failure(error, str(call_index))
+            failure = _describe_failure(error, str(call_id))

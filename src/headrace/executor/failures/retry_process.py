@@ -17,7 +17,7 @@ from headrace.batch.columns import Row
 from headrace.batch.pickler import pickle_value
 from headrace.errors import StageContractError
 from headrace.executor.failures import retry_child
-from headrace.executor.failures.retry_child import CallFailure
+from headrace.executor.failures.retry_child import CallFailure, Reply
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.stages import Rows
 from headrace.protocol.messages.executor import MIN_CONSTRUCTION_TIMEOUT_S
@@ -29,6 +29,10 @@ _CHILD_CODE = f"from {retry_child.__name__} import serve_parent; serve_parent()"
 _CHECKED_PROCESS_COUNT = 8
 # Every failed call is exposed to that chance, so a verdict about any row needs more processes.
 _REPEATED_PROCESS_COUNT = 14
+
+
+class StaleExecutorError(BaseException):
+    """The current segment must run in a new process. `except Exception` does not catch it."""
 
 
 class _Child:
@@ -48,8 +52,9 @@ class _Child:
         finally:
             remote_connection.close()
             os.close(remote_output_fd)
-        # Whether a call has been started and has not ended.
+        # Whether a call has been started and its last reply has not been read.
         self.is_busy = False
+        self._call_id = 0
         # The failure of its first call that has raised.
         self.failure: CallFailure | None = None
 
@@ -68,9 +73,10 @@ class _Child:
     def call_stage(self, data: bytes) -> Iterator[Row]:
         """Yield the output for a pickled row. A crash of the child becomes one of this process."""
         self.is_busy = True
+        call_id = self._call_id = self._call_id + 1
         with contextlib.suppress(ConnectionError):
             self.connection.send_bytes(data)
-        while isinstance(reply := load_values(self._receive_or_exit()), dict):
+        while isinstance(reply := self._receive_reply(call_id), dict):
             yield reply
         self.is_busy = False
         if reply is not None:
@@ -84,11 +90,15 @@ class _Child:
         self.connection.close()
         os.close(self._output_fd)
 
-    def _receive_or_exit(self) -> bytes:
+    def _receive_reply(self, call_id: int) -> Row | CallFailure | None:
         try:
-            return self.receive_message()
+            data = self.receive_message()
         except (EOFError, OSError):
             _exit_with_code(os.waitstatus_to_exitcode(os.waitpid(self._pid, 0)[1]))
+        reply: Reply = load_values(data)
+        if reply.call_id != call_id:
+            raise StaleExecutorError
+        return reply.value
 
 
 class RetryProcess:
@@ -166,6 +176,7 @@ class RetryProcess:
     def _compute_rows(self, data: bytes) -> Iterator[Row]:
         """A row for which only the second call of each child has output can never be computed."""
         has_worked = self._context.history.get_success_age(self._stage_offset) is not None
+        child = None
         try:
             for _ in range(_REPEATED_PROCESS_COUNT):
                 is_second_call_valid = has_output = False
@@ -194,7 +205,8 @@ class RetryProcess:
             assert self._failure
             raise self._failure._replace(is_input_fault=True).build_error()
         finally:
-            if self._child and self._child.is_busy:
+            # The garbage collector can close this generator during a call of another child.
+            if child and child is self._child and child.is_busy:
                 self._stop_child()
 
     def _confirm_failure(self, child: _Child, data: bytes) -> deque[Row]:
@@ -222,6 +234,8 @@ class RetryProcess:
 
     def _start_child(self) -> _Child | None:
         """Return the child, or None if none fits in memory or its constructor has failed."""
+        if self._child and self._child.is_busy:  # It has unread output of an abandoned call.
+            self._stop_child()
         context = self._context
         need_bytes = 2 * context.measure_heap() - self.other_stage_bytes
         if self._child or self._has_failed_to_start or need_bytes > context.max_heap_bytes:

@@ -3,6 +3,7 @@
 import itertools
 import math
 import time
+import traceback
 from collections import deque
 from collections.abc import Iterable
 from typing import NoReturn
@@ -10,13 +11,14 @@ from typing import NoReturn
 from headrace.batch.columns import Columns, Row
 from headrace.batch.sequence import is_last_path, is_next_path
 from headrace.batch.splits import SplitMismatchError
+from headrace.executor.failures.retry_process import StaleExecutorError
 from headrace.executor.process.allocator import FrameRetention
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.process.threads import set_thread_count
 from headrace.executor.runners.output import Destination, SegmentWriter
 from headrace.executor.runners.splitting import InputSplitter
 from headrace.executor.stages import Rows, StageChain, convert_tensors
-from headrace.executor.state_checks.state_guard import StaleExecutorError, StateGuard
+from headrace.executor.state_checks.state_guard import StateGuard
 from headrace.protocol.messages.executor import PartsRejected, ReplaceExecutor, RunTask, TrimTask
 from headrace.protocol.messages.parts import RejectedParts
 from headrace.protocol.messages.segment import Segment
@@ -159,6 +161,8 @@ class RowRunner:
             context.fail_attempt(
                 segment.attempt_id, error, row_key, is_repeated=is_repeated, row_index=index
             )
+            # In a reference cycle, these frames would keep the earlier stages' generators open.
+            traceback.clear_frames(error.__traceback__)
         self._retention.release_blocks()
 
     def _record_array(self, size_bytes: int) -> None:

@@ -11,16 +11,12 @@ from collections.abc import Callable, Hashable
 from pyroaring import BitMap, BitMap64
 
 from headrace.executor.failures.classification import identify_error, may_be_transient
-from headrace.executor.failures.retry_process import RetryProcess
+from headrace.executor.failures.retry_process import RetryProcess, StaleExecutorError
 from headrace.executor.instances import StageInstance, construct_instance, may_remember_rows
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.stages import Rows, StageChain
 from headrace.protocol.messages.executor import RunTask
 from headrace.protocol.messages.segment import Segment
-
-
-class StaleExecutorError(BaseException):
-    """The current segment must run in a new process. `except Exception` does not catch it."""
 
 
 class StateGuard:
@@ -31,7 +27,10 @@ class StateGuard:
         self._processes: dict[int, RetryProcess] = {}
         self._has_ordered_stage = any(stage.is_ordered for stage in self._stages)
         self._has_ordered_class = False
-        self._attempt_ids, self._positions = BitMap64(), BitMap()
+        self._attempt_ids = BitMap64()
+        # A Bloom filter of input ids, since each version of a watched input has its own position.
+        # It errs about once in two million inputs, which only replaces the process.
+        self._id_hashes = BitMap()
         # The inputs of which this process has had more than one attempt.
         self._repeated_positions = BitMap()
         # The failures of first attempts, which no remembered row can have caused.
@@ -73,8 +72,11 @@ class StateGuard:
         attempt_id, position = segment.attempt_id, segment.position
         if attempt_id not in self._attempt_ids:
             self._attempt_ids.add(attempt_id)
-            is_known = position in self._positions
-            (self._repeated_positions if is_known else self._positions).add(position)
+            high_hash, low_hash = divmod(hash(segment.input_id) % 2**64, 2**32)
+            if high_hash in self._id_hashes and low_hash in self._id_hashes:
+                self._repeated_positions.add(position)
+            self._id_hashes.add(high_hash)
+            self._id_hashes.add(low_hash)
         self._is_repeated = position in self._repeated_positions
         # An ordered class expects the first row of an input only after the last one of another.
         if self._has_ordered_class and (self._is_repeated or chain.has_open_input):

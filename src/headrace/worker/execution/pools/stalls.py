@@ -118,6 +118,9 @@ class StallHandler:
         self._flow.isolated_positions.update(positions[key] for key in lost_ids)
         self._flow.settle_attempts(sorted(lost_ids), "retry")
         segments = executor.reassign_attempts(attempt_ids - lost_ids)
+        if segments and any(stage.kind in ("filter", "flat_map") for stage in pool.stages):
+            # It may remember the rows whose output is discarded, and would drop them a second time.
+            executor.retire()
         self._flow.requeue_segments(pool.stage_index, self._flow.copy_segments(segments))
 
     def _is_obsolete(self, executor: ExecutorState) -> bool:
