@@ -101,6 +101,24 @@ async def test_idle_connections_do_not_block_a_valid_client(monkeypatch):
 
 
 @run_on_uvloop
+async def test_idle_connections_get_a_quarter_of_the_descriptor_limit(monkeypatch):
+    monkeypatch.setattr(endpoints.resource, "getrlimit", lambda _: (64, 64))
+    monkeypatch.setattr(endpoints, "HANDSHAKE_TIMEOUT_S", 3600)
+    async with open_listener(DEFAULT) as (address, server):
+        with contextlib.ExitStack() as cleanup:
+            idle_sockets = [
+                cleanup.enter_context(socket.create_connection(parse_address(address), 10))
+                for _ in range(40)
+            ]
+            (await connect(address, DEFAULT, str, RecordingHandler())).send("valid")
+
+            assert await server.collect_events(1) == ["valid"]
+            for sock in idle_sockets[:25]:
+                with sock.makefile("rb") as file:  # It times out unless the listener has closed it.
+                    assert len(file.read()) in (0, HELLO_BYTES)
+
+
+@run_on_uvloop
 async def test_connect_times_out_on_a_listener_that_never_answers(monkeypatch):
     monkeypatch.setattr(endpoints, "HANDSHAKE_TIMEOUT_S", 0.05)
     with socket.create_server(("127.0.0.1", 0)) as sock, pytest.raises(TimeoutError):

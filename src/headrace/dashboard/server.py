@@ -1,10 +1,12 @@
 """The dashboard's HTTP server. It runs on its own threads and only reads the cluster status."""
 
+import contextlib
 import hmac
 import logging
 import socket
 import sys
 import threading
+import time
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from importlib.resources import files
@@ -112,17 +114,46 @@ class _Server(ThreadingTCPServer):
         self.errors = ErrorBrowser()
         self.key = key
         self.history = MemoryHistory()
+        self._lock = threading.Lock()
         self._connections: set[socket.socket] = set()
+        # The deadline of each connection that has not sent a whole request, oldest first.
+        self._deadlines_s: dict[socket.socket, float] = {}
         super().__init__(address, _RequestHandler)
 
     def verify_request(self, request: Any, client_address: Any) -> bool:
         # Threads and descriptors are shared with the coordinator.
-        self._connections.add(request)
-        return len(self._connections) <= MAXIMUM_CONNECTION_COUNT
+        with self._lock:
+            if len(self._connections) >= MAXIMUM_CONNECTION_COUNT:
+                if not self._deadlines_s:
+                    return False
+                self._abort_request(next(iter(self._deadlines_s)))
+            self._connections.add(request)
+            self._deadlines_s[request] = time.monotonic() + _SOCKET_TIMEOUT_S
+            return True
+
+    def accept_request(self, request: socket.socket) -> bool:
+        """Record that `request` has been read. Return False if it has been aborted."""
+        with self._lock:
+            return self._deadlines_s.pop(request, None) is not None
+
+    def service_actions(self) -> None:
+        with self._lock:
+            for request, deadline_s in list(self._deadlines_s.items()):
+                if deadline_s < time.monotonic():
+                    self._abort_request(request)
 
     def close_request(self, request: Any) -> None:
+        with self._lock:
+            self._connections.discard(request)
+            self._deadlines_s.pop(request, None)
+            super().close_request(request)
+
+    def _abort_request(self, request: socket.socket) -> None:
+        """Its thread is reading, so it ends at once."""
         self._connections.discard(request)
-        super().close_request(request)
+        del self._deadlines_s[request]
+        with contextlib.suppress(OSError):
+            request.shutdown(socket.SHUT_RDWR)
 
     def handle_error(self, request: Any, client_address: Any) -> None:
         if not isinstance(sys.exception(), ConnectionError):
@@ -134,6 +165,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
     timeout = _SOCKET_TIMEOUT_S
 
     def do_GET(self) -> None:
+        if not self.server.accept_request(self.request):
+            return
         path, _, query = self.path.partition("?")
         if asset := _ASSETS.get(path):
             content_type = _CONTENT_TYPES[asset.name.rpartition(".")[2]]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import resource
 import socket
 from collections.abc import Iterator
 from concurrent import futures
@@ -33,8 +34,10 @@ __all__ = [
 
 logger = logging.getLogger(__name__)
 
-# Above this many unauthenticated connections, each new one replaces the oldest.
+# Above this many unauthenticated connections, or this share of the process's file descriptors, each
+# new one replaces the oldest.
 MAX_PENDING_HANDSHAKES = 4096
+_MAX_DESCRIPTOR_SHARE = 1 / 4
 # Without a limit, the TLS handshakes of a mass reconnection share the CPU and all time out.
 _MAX_CONCURRENT_TLS_HANDSHAKES = 64
 _ACCEPT_BATCH_SIZE = 128
@@ -65,6 +68,8 @@ class Listener:
         self._message_type = message_type
         self._handler = handler
         self._handshakes: dict[Handshake, asyncio.Task[None]] = {}
+        # Those that have not proved the token, oldest first.
+        self._unauthenticated: dict[Handshake, None] = {}
         self._tls_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_TLS_HANDSHAKES)
         self._tls_pool = tls_pool
         self._resume_accepting()
@@ -74,16 +79,19 @@ class Listener:
         if self._socket.fileno() >= 0:
             self._loop.remove_reader(self._socket.fileno())
             self._socket.close()
-        while self._handshakes:
-            self._abort_oldest_handshake()
+        for handshake in list(self._handshakes):
+            self._abort_handshake(handshake)
 
     def _resume_accepting(self) -> None:
         if self._socket.fileno() >= 0:
             self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
+        descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        max_count = min(MAX_PENDING_HANDSHAKES, descriptor_limit * _MAX_DESCRIPTOR_SHARE)
         # One accept per iteration of a busy event loop would starve a mass reconnection.
-        for _ in range(_ACCEPT_BATCH_SIZE):
+        # An aborted handshake keeps its descriptor until a later iteration.
+        for _ in range(min(_ACCEPT_BATCH_SIZE, descriptor_limit // 32)):
             try:
                 sock = self._socket.accept()[0]
             except (BlockingIOError, ConnectionAbortedError):
@@ -94,13 +102,14 @@ class Listener:
                 self._loop.call_later(_ACCEPT_RETRY_DELAY_S, self._resume_accepting)
                 return
             sock.setblocking(False)
-            if len(self._handshakes) >= MAX_PENDING_HANDSHAKES:
-                self._abort_oldest_handshake()
+            if len(self._unauthenticated) >= max_count:
+                self._abort_handshake(next(iter(self._unauthenticated)))
             handshake = Handshake(sock, self._security, is_server=True)
+            self._unauthenticated[handshake] = None
             self._handshakes[handshake] = self._loop.create_task(self._admit_peer(handshake))
 
-    def _abort_oldest_handshake(self) -> None:
-        handshake = next(iter(self._handshakes))
+    def _abort_handshake(self, handshake: Handshake) -> None:
+        self._unauthenticated.pop(handshake, None)
         task = self._handshakes.pop(handshake)
         # A task that is cancelled before its first step runs none of its own cleanup.
         task.add_done_callback(lambda _: handshake.sock.close())
@@ -108,6 +117,8 @@ class Listener:
 
     async def _admit_peer(self, handshake: Handshake) -> None:
         try:
+            await _authenticate_peer(handshake)
+            self._unauthenticated.pop(handshake, None)
             await _establish_connection(
                 handshake, self._message_type, self._handler, self._tls_semaphore, self._tls_pool
             )
@@ -116,6 +127,7 @@ class Listener:
             logger.debug("refused a connection: %r", error)
         finally:
             self._handshakes.pop(handshake, None)
+            self._unauthenticated.pop(handshake, None)
 
 
 async def listen(address: str, security: Security, message_type: Any, handler: Handler) -> Listener:
@@ -143,6 +155,7 @@ async def connect(
         OSError: The connection failed or timed out; another attempt may succeed.
     """
     handshake = Handshake(await _open_socket(address), security, is_server=False, is_worker=True)
+    await _authenticate_peer(handshake)
     return await _establish_connection(handshake, message_type, handler)
 
 
@@ -201,6 +214,16 @@ async def _open_socket(address: str) -> socket.socket:
                 raise
 
 
+async def _authenticate_peer(handshake: Handshake) -> None:
+    try:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            for event in handshake.authenticate_peer():
+                await _wait_for_event(handshake.sock.fileno(), event)
+    except BaseException:
+        handshake.sock.close()
+        raise
+
+
 async def _establish_connection(
     handshake: Handshake,
     message_type: Any,
@@ -209,9 +232,6 @@ async def _establish_connection(
     tls_pool: futures.Executor | None = None,
 ) -> Connection:
     try:
-        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            for event in handshake.authenticate_peer():
-                await _wait_for_event(handshake.sock.fileno(), event)
         if handshake.requires_tls:
             # A client would time out behind the workers of a whole cluster.
             semaphore = tls_semaphore if handshake.is_peer_worker else None

@@ -6,6 +6,7 @@ which the worker appends to a file, and each executor unpickles it from there.
 
 import pickle
 import secrets
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec import Struct
@@ -66,17 +67,27 @@ class StartRunEncoder:
 
 
 class FactorySpool:
-    """Stores the large factories of a worker's latest job in `directory`."""
+    """Stores the large factories of a worker's latest job in `directory`.
 
-    def __init__(self, directory: Path) -> None:
+    `create_parent` is called with the parent of `directory` before each file, and may raise
+    `OSError`.
+    """
+
+    def __init__(
+        self, directory: Path, create_parent: Callable[[Path], None] = lambda _: None
+    ) -> None:
         self._directory = directory
+        self._create_parent = create_parent
         # By the name of each factory for the next `StartRun`: why its file is incomplete, or "".
         self._errors: dict[str, str] = {}
 
     def add_chunk(self, chunk: FactoryChunk) -> None:
-        if not chunk.offset:
-            self._errors[chunk.name] = ""
         try:
+            if not chunk.offset:
+                self._errors[chunk.name] = ""
+                self._create_parent(self._directory.parent)
+            elif self._errors.get(chunk.name):
+                return
             self._directory.mkdir(exist_ok=True)
             path = self._directory / f"{chunk.name}.partial"
             with path.open("ab" if chunk.offset else "wb") as file:

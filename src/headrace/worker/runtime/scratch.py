@@ -17,6 +17,8 @@ _PREFIX = "headrace-worker-"
 _MAX_DEFAULT_LIMIT_BYTES = 64 * GIB
 # A younger directory may belong to a worker that has not locked it yet.
 _MIN_ABANDONED_AGE_S = 10.0
+# They are held until the process exits.
+_restored_locks = contextlib.ExitStack()
 
 
 @contextlib.contextmanager
@@ -34,6 +36,20 @@ def create_scratch_directory(parent: Path | None) -> Iterator[Path]:
             yield directory
     finally:
         shutil.rmtree(directory, ignore_errors=True)
+
+
+def restore_scratch_directory(directory: Path) -> None:
+    """Make `directory` private and locked again, in case a cleaner has deleted it.
+
+    Raises:
+        OSError: It cannot be created, or another user has taken its name.
+    """
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if directory.lstat().st_uid != os.geteuid():
+        raise PermissionError(f"{directory} belongs to another user")
+    directory.chmod(0o700)
+    with contextlib.suppress(BlockingIOError):  # This process has the lock.
+        _restored_locks.enter_context(_lock_directory(directory))
 
 
 def compute_default_limit(directory: Path) -> int:

@@ -46,7 +46,11 @@ from headrace.worker.runtime.idle_clock import IdleClock
 from headrace.worker.runtime.link_host import LinkHost
 from headrace.worker.runtime.options import WorkerOptions
 from headrace.worker.runtime.run_host import RunHost, WorkerResources
-from headrace.worker.runtime.scratch import compute_default_limit, create_scratch_directory
+from headrace.worker.runtime.scratch import (
+    compute_default_limit,
+    create_scratch_directory,
+    restore_scratch_directory,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -99,7 +103,7 @@ class _WorkerServer:
         self._scratch_directory = scratch_directory
         self._modules = ModuleCache(options.security)
         self._acceptor = _PeerAcceptor(self._modules)
-        self._factories = FactorySpool(scratch_directory / "factories")
+        self._factories = FactorySpool(scratch_directory / "factories", restore_scratch_directory)
         self._connection: Connection | None = None
         self._is_registered = False
         self._addresses = split_addresses(options.coordinator_address)
@@ -331,10 +335,11 @@ class _WorkerServer:
                 self._send_to_coordinator(control.Register(spec, None, BitMap()))
 
     async def _start_run(self, run: control.StartRun, resources: WorkerResources) -> None:
-        if (job_paths := await self._activate_environment(run)) is None:
-            return
         directory = self._scratch_directory / secrets.token_hex(8)
         try:
+            await asyncio.to_thread(restore_scratch_directory, self._scratch_directory)
+            if (job_paths := await self._activate_environment(run)) is None:
+                return
             await asyncio.to_thread(_extract_modules, run.module_archive, directory / "modules")
         except OSError as error:
             message = f"cannot write to the scratch directory: {error}"
@@ -412,7 +417,8 @@ class _WorkerServer:
 
 
 def _extract_modules(archive: bytes, directory: Path) -> None:
-    directory.mkdir(parents=True)
+    directory.parent.mkdir(mode=0o700)
+    directory.mkdir()
     if archive:
         with zipfile.ZipFile(io.BytesIO(archive)) as zip_file:
             zip_file.extractall(directory)
