@@ -1,4 +1,6 @@
 import socket
+import threading
+import time
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
@@ -110,13 +112,51 @@ def test_health_check_needs_no_key_and_waits_for_the_coordinator(dashboard, sour
     assert len(calls) == 1
 
 
-def test_connection_above_the_limit_is_closed(dashboard):
+def test_connection_above_the_limit_replaces_the_oldest_one_without_a_request(
+    dashboard, token, monkeypatch
+):
+    monkeypatch.setattr("headrace.dashboard.server._SOCKET_TIMEOUT_S", 3600)
+    monkeypatch.setattr("headrace.dashboard.server._RequestHandler.timeout", 3600)
     address = ("127.0.0.1", urlsplit(dashboard.url).port)
     with ExitStack() as stack:
-        for _ in range(MAXIMUM_CONNECTION_COUNT + 1):
-            connection = stack.enter_context(socket.create_connection(address, timeout=8))
+        connections = [
+            stack.enter_context(socket.create_connection(address, timeout=60))
+            for _ in range(MAXIMUM_CONNECTION_COUNT)
+        ]
 
-        assert connection.recv(1) == b""
+        assert send_request(dashboard, "/metrics", derive_dashboard_key(token))[0] == 200
+        assert connections[0].recv(1) == b""
+
+
+def test_connection_above_the_limit_is_closed_while_all_others_are_served(
+    dashboard, source, monkeypatch
+):
+    arrivals, is_released = threading.Semaphore(0), threading.Event()
+
+    def block_request(job_id):
+        arrivals.release()
+        is_released.wait()
+
+    monkeypatch.setattr(source, "get_history", block_request)
+    address = ("127.0.0.1", urlsplit(dashboard.url).port)
+    with ExitStack() as stack:
+        stack.callback(is_released.set)
+        for _ in range(MAXIMUM_CONNECTION_COUNT):
+            connection = stack.enter_context(socket.create_connection(address))
+            connection.sendall(b"GET /healthz HTTP/1.0\r\n\r\n")
+            assert arrivals.acquire(timeout=60)
+
+        assert stack.enter_context(socket.create_connection(address, timeout=8)).recv(1) == b""
+
+
+def test_request_that_is_sent_byte_by_byte_is_aborted_at_its_deadline(dashboard, monkeypatch):
+    monkeypatch.setattr("headrace.dashboard.server._SOCKET_TIMEOUT_S", 0.2)
+    address = ("127.0.0.1", urlsplit(dashboard.url).port)
+
+    with socket.create_connection(address) as connection, pytest.raises(ConnectionError):
+        for _ in range(3000):
+            connection.sendall(b"G")
+            time.sleep(0.02)
 
 
 def test_port_in_use_is_a_configuration_error(dashboard, source, token):
