@@ -25,7 +25,20 @@ def resume_job(cluster):
 
 
 def wait_for_exclusion(cluster, worker):
-    return cluster.wait_until(lambda: cluster.get_worker_status(worker).fault)
+    return wait_for_exclusions(cluster, [worker])[0]
+
+
+def wait_for_exclusions(cluster, workers):
+    """Return the fault of each worker. An exclusion expires, so all are polled together."""
+    faults = {}
+
+    def record_faults():
+        for worker in workers:
+            faults[worker] = faults.get(worker) or cluster.get_worker_status(worker).fault
+        return all(faults.values())
+
+    cluster.wait_until(record_faults)
+    return list(faults.values())
 
 
 def unmount_directory(worker, name):
@@ -70,8 +83,8 @@ def test_workers_with_bad_credentials_are_excluded(s3_cluster, fetch_mode):
     for worker in broken_workers:
         worker.environment["AWS_SECRET_ACCESS_KEY"] = WRONG_SECRET_KEY
     s3_cluster.start_job(fetch_mode=fetch_mode)
-    for worker in broken_workers:
-        assert "SignatureDoesNotMatch" in wait_for_exclusion(s3_cluster, worker)
+    for fault in wait_for_exclusions(s3_cluster, broken_workers):
+        assert "SignatureDoesNotMatch" in fault
     s3_cluster.finish_job()
 
 
@@ -139,8 +152,7 @@ def test_workers_without_the_input_or_output_mount_are_excluded(cluster):
     for worker, name in zip(broken_workers, ["inputs", "inputs", "output"], strict=True):
         unmount_directory(worker, name)
     cluster.start_job()
-    for worker in broken_workers:
-        wait_for_exclusion(cluster, worker)
+    wait_for_exclusions(cluster, broken_workers)
     cluster.finish_job()
 
 
@@ -156,8 +168,7 @@ def test_workers_that_lose_a_mount_during_the_job_are_excluded(cluster, name, fe
         cluster.wait_for_progress([worker])
     for worker in broken_workers:
         unmount_directory(worker, name)
-    for worker in broken_workers:
-        wait_for_exclusion(cluster, worker)
+    wait_for_exclusions(cluster, broken_workers)
     cluster.finish_job()
 
 
