@@ -157,6 +157,18 @@ def test_workers_without_the_input_or_output_mount_are_excluded(cluster):
 
 
 @pytest.mark.slow
+def test_exclusion_does_not_wait_for_a_slow_model(cluster):
+    _, *broken_workers = cluster.add_workers(3)
+    for worker in cluster.workers:
+        worker.set_row_delay(10 * ROW_DELAY_S)
+    for worker in broken_workers:
+        unmount_directory(worker, "inputs")
+    cluster.start_job()
+    wait_for_exclusions(cluster, broken_workers)
+    cluster.finish_job()
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "fetch_mode"),
     [("inputs", "bytes"), ("inputs", "file"), ("inputs", "tar"), ("output", "bytes")],

@@ -66,9 +66,9 @@ class StageRounds:
         self._searches = {item.table_mask: CanarySearch(item) for item in context.canaries.tables}
         # Whether an input without output rows may have ended before the stage.
         self._may_be_skipped = any(s.kind in ("filter", "flat_map") for s in earlier)
-        # Canaries end after the stage if they can, so that they wait for no model. A fetched file
-        # is read only by later stages, and an ordered stage gets all rows of each attempt.
-        needs_later = self.spec.kind == "fetch" or any(stage.is_ordered for stage in later)
+        # Canaries end after the stage if they can, so that they wait for no model. An ordered stage
+        # gets all rows of each attempt.
+        needs_later = any(stage.is_ordered for stage in later)
         self._last_index = None if self._may_be_skipped or needs_later else index
         # Whether the stage has worked in this run, and some input has been committed.
         self._is_proven = False

@@ -301,8 +301,9 @@ class Dataflow:
             ):
                 segment.is_suspect = True
                 suspects.extend([segment])
-            elif attempt.role != "ordinary" and not segment.path:
-                self.queues[stage_index].prepend([segment])
+            elif attempt.role == "canary" or (attempt.role != "ordinary" and not segment.path):
+                # Retries can fill a queue far beyond its window, so all of a canary precedes them.
+                self.queues[stage_index].insert_after([segment], self.is_canary)
             elif attempt.role in REPLAY_ROLES:  # A worker or a commit waits for its first rows.
                 self.queues[stage_index].insert_after([segment], self._is_expedited)
             else:
@@ -354,6 +355,10 @@ class Dataflow:
         stored = [segment for segment in segments if segment.block != NO_BLOCK]
         end = stored[-1].offset + stored[-1].size_bytes if stored else offset
         self._ledger.arena.share(offset, end - offset, len(stored))
+
+    def is_canary(self, segment: Segment) -> bool:
+        attempt = self.attempts.get(segment.attempt_id)
+        return attempt is not None and attempt.role == "canary"
 
     def is_obsolete(self, segment: Segment) -> bool:
         """Return whether its attempt has ended, or the writer already has all of that attempt."""

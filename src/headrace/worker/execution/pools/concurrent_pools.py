@@ -3,6 +3,7 @@
 import math
 from abc import abstractmethod
 from dataclasses import replace
+from itertools import takewhile
 
 from headrace.protocol.messages.executor import (
     OpenCalls,
@@ -156,6 +157,9 @@ class FetchPool(ConcurrentPool):
         total_count = self.get_call_count()
         for index, executor in enumerate(executors):
             call_count = (total_count + index) // len(executors)
+            # While the next queue is full, `call_count` is below `batch_rows`.
+            canary_count = sum(1 for _ in takewhile(self.flow.is_canary, self.queue))
+            self._fill_executor(executor, 1, min(call_count, executor.task_rows + canary_count))
             self._fill_executor(executor, self.batch_rows, call_count)
 
     def count_calls(self, executors: list[ExecutorState]) -> int:
