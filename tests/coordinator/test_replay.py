@@ -71,19 +71,19 @@ def test_new_coordinator_asks_the_same_worker_for_the_same_replay(cluster):
     assert (cluster.get_status().state, cluster.table.committed_count) == ("succeeded", 4)
 
 
+def answer_requests(cluster, worker_id, requests, result):
+    for request in requests:
+        results = dict.fromkeys(request.positions, result)
+        cluster.send_message(worker_id, control.ReportCanaries(RUN_ID, request.group_id, results))
+
+
 def finish_sample(cluster, worker_id):
-    [request] = cluster.canaries.pop(worker_id)
-    results = dict.fromkeys(request.positions, OutputFiles(None, ()))
-    cluster.send_message(worker_id, control.ReportCanaries(RUN_ID, request.group_id, results))
+    answer_requests(cluster, worker_id, cluster.canaries.pop(worker_id), OutputFiles(None, ()))
 
 
 def lose_sample(cluster):
     for worker_id in "ab":
-        for request in cluster.canaries.pop(worker_id, []):
-            results = dict.fromkeys(request.positions, "lost")
-            cluster.send_message(
-                worker_id, control.ReportCanaries(RUN_ID, request.group_id, results)
-            )
+        answer_requests(cluster, worker_id, cluster.canaries.pop(worker_id, []), "lost")
 
 
 def test_job_whose_sample_is_always_lost_fails_and_commits_nothing(cluster):
@@ -102,12 +102,11 @@ def test_sample_that_was_lost_twice_is_still_compared_whole(cluster):
 
     for result in ("lost", "lost", OutputFiles(None, ())):
         [worker_id] = [key for key, requests in cluster.canaries.items() if requests]
-        [request] = cluster.canaries.pop(worker_id)
-        row_limits.append(request.options.max_row_count)
-        results = dict.fromkeys(request.positions, result)
-        cluster.send_message(worker_id, control.ReportCanaries(RUN_ID, request.group_id, results))
+        requests = cluster.canaries.pop(worker_id)
+        row_limits.append([item.options.max_row_count for item in requests for _ in item.positions])
+        answer_requests(cluster, worker_id, requests, result)
 
-    assert row_limits == [None] * 3
+    assert row_limits == [[None] * len(SAMPLE)] * 3
     assert (cluster.get_status().state, cluster.table.committed_count) == ("succeeded", 4)
 
 
@@ -118,10 +117,10 @@ def test_job_whose_sample_outlasts_every_worker_commits(cluster):
         part = PartId(SAMPLE[0], "key", digest, index, index + 1)
         cluster.send_message("a", control.ReportParts(RUN_ID, part.position, [part]))
         lose_sample(cluster)
-    [(worker_id, [request])] = [item for item in cluster.canaries.items() if item[1]]
+    [(worker_id, requests)] = [item for item in cluster.canaries.items() if item[1]]
     finish_sample(cluster, worker_id)
 
-    assert request.options.max_row_count is None
+    assert {request.options.max_row_count for request in requests} == {None}
     assert cluster.get_status().state == "succeeded"
 
 
