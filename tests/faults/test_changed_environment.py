@@ -177,9 +177,6 @@ def test_difference_between_alternating_workers_is_no_random_column(nodes, tmp_p
     assert set(read_columns(table, ["model"])) == {("old",)}
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a repetition can have parts of both workers"
-)
 def test_row_count_of_alternating_workers_is_not_random(nodes, tmp_path):
     table = str(tmp_path / "table")
 

@@ -21,3 +21,20 @@ def test_equal_replays_are_read_once_and_a_different_one_is_read_too(tmp_path):
     driver.writer.close()
 
     assert values == [1, 1, 2]
+
+
+def test_file_of_a_replay_is_opened_once(tmp_path, monkeypatch):
+    driver = WriterDriver(str(tmp_path / "table"), tmp_path / "scratch")
+    driver.writer.add_segment(0, 0, "input", (), [{"value": 1}, {"value": 2}], is_replay=True)
+    [event] = driver.wait_for_events()
+    driver.writer.close()
+    store, opened_paths = TableStore(str(tmp_path / "table")), []
+    open_reader = store.open_reader
+    monkeypatch.setattr(
+        store, "open_reader", lambda path: opened_paths.append(path) or open_reader(path)
+    )
+
+    output = OutputCache(store).read_output("input", event.bundle.locate_output(0))
+
+    assert (output.row_count, output.rows["value"].to_pylist()) == (2, [1, 2])
+    assert opened_paths == [event.bundle.files[0].path]

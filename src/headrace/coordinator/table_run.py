@@ -32,8 +32,9 @@ from headrace.coordinator.observation_records import ObservationRecord
 from headrace.coordinator.replay.admissions import Admissions
 from headrace.coordinator.replay.job_replay import JobReplay
 from headrace.coordinator.replay.routes import RoutePlanner
+from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.replay.samples import Sample
-from headrace.coordinator.replay.trial import TrialContext, Verdict
+from headrace.coordinator.replay.trial import Verdict
 from headrace.coordinator.replay.worker_checks import WorkerChecks
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.jobs import Job
@@ -135,6 +136,7 @@ class TableRun:
             services.canaries,
             outbox,
             self.record,
+            services.progress.statistics.heartbeats,
             services.trial_ids,
             time_s,
         )

@@ -6,8 +6,10 @@ from headrace.coordinator.commands import ApplyVerdict
 from headrace.coordinator.commit.progress import TableProgress
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import name_table, redact_and_truncate
+from headrace.coordinator.replay.routes import Route
+from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.replay.samples import Sample
-from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
+from headrace.coordinator.replay.trial import Trial, TrialGroup, Verdict
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.messages.job import JobSpec
@@ -89,7 +91,10 @@ class JobReplay:
         self._context = context
         self._first_count = max(_MIN_FIRST_GROUP_COUNT, int(_FIRST_GROUP_SHARE * input_count))
         self._trials = TrialGroup(context)
-        self._loss_count = 0
+        self._start_s = math.inf
+        # The losses since the last progress, and the most outputs that any loss has left.
+        self._loss_count = self._output_count = 0
+        self._has_lost_trial = False
         # Either the sources of the first group are gone, or a stage is down for now.
         self._has_failed = False
         # When the whole sample then runs, for the last time.
@@ -119,7 +124,7 @@ class JobReplay:
         """Take an input of which more parts are stored than ever before."""
         if self.is_running and self.sample and position in self.sample.positions:
             self._loss_count = 0
-            self.sample.loss_counts.pop(position, None)
+            del self.sample.loss_counts[position], self.sample.death_counts[position]
             self._trials.record_progress(time_s)
 
     def advance(self, *, is_complete: bool) -> None:
@@ -177,16 +182,21 @@ class JobReplay:
             has_parts = any(stage.is_splittable for stage in context.hosts.membership.stages)
             sample.may_resume = has_parts and (job.is_recovered or self._trials.start_count > 0)
             positions = sample.list_safe_positions() or sample.positions
+            is_whole = self._has_failed or self._is_strict
+            first_count = len(positions) if is_whole else min(self._first_count, len(positions))
+            if not sample.replayed_outputs:
+                # An earlier coordinator may have leased the first group when the job started.
+                age_s = job.is_recovered * job.history.get_age("job_started")
+                self._start_s = context.time_s - age_s
             trial = Trial(
                 context=context,
                 route=route,
                 sample=sample,
                 positions=positions,
-                first_count=len(positions)
-                if self._has_failed or self._is_strict
-                else self._first_count,
-                # An earlier coordinator may have leased the first group when the job started.
-                start_s=context.time_s - job.is_recovered * job.history.get_age("job_started"),
+                first_count=first_count,
+                variant=self._trials.start_count,
+                has_single_leases=self._has_lost_trial,
+                start_s=self._start_s,
                 second_group_s=_SECOND_GROUP_S,
                 is_strict=self._is_strict,
             )
@@ -200,13 +210,20 @@ class JobReplay:
         elif verdict.kind == "different":
             self.reject_pipeline(verdict)
         elif verdict.kind == "lost":
-            # A worker that leaves for another job says nothing about these inputs.
-            self._loss_count += not any(map(self._job.history.has_moved, verdict.route.values()))
-            self.fault = _LOST_SAMPLE if self._loss_count >= _MAX_LOSS_COUNT else ""
+            self._record_loss(verdict.route)
         elif verdict.failure and not self._has_failed:
             self._has_failed = True
         else:
             self._skip_comparison(verdict.failure)
+
+    def _record_loss(self, route: Route) -> None:
+        assert self.sample is not None
+        self._has_lost_trial = True
+        if (output_count := len(self.sample.replayed_outputs)) > self._output_count:
+            self._loss_count, self._output_count = 0, output_count
+        # A worker that leaves for another job says nothing about these inputs.
+        self._loss_count += not any(map(self._job.history.has_moved, route.values()))
+        self.fault = _LOST_SAMPLE if self._loss_count >= _MAX_LOSS_COUNT else ""
 
     def _skip_comparison(self, failure: Failure | None) -> None:
         if self._is_strict:

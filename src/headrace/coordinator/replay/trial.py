@@ -5,31 +5,30 @@ written to files that are never committed. See journal/replay.md and journal/wor
 """
 
 import itertools
-from collections.abc import Callable, Generator, Iterable
-from dataclasses import dataclass, field
-from typing import Literal, NamedTuple, TypeVar
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.attribution.canaries import CanaryLeases
-from headrace.coordinator.attribution.hosts import StageHosts
-from headrace.coordinator.commands import CompareOutputs, Outbox
-from headrace.coordinator.events import Differences, FieldPath, OutputsCompared
-from headrace.coordinator.observation_records import ObservationRecord
-from headrace.coordinator.replay.routes import Route, RoutePlanner
-from headrace.coordinator.replay.samples import Sample
-from headrace.protocol.messages.control import CanaryResult, CanaryRole
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
-from headrace.protocol.messages.outcome import ROW_COUNT_PATH, OutputFiles
+from headrace.coordinator.events import Differences, FieldPath
+from headrace.coordinator.replay.routes import Route
+from headrace.coordinator.replay.runner import (
+    ReplayLostError,
+    RouteRunner,
+    Steps,
+    TrialContext,
+    remove_fields,
+)
+from headrace.coordinator.replay.samples import MAX_FIRST_GROUP_COUNT, Outputs
+from headrace.protocol.messages.control import CanaryRole
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.outcome import ROW_COUNT_PATH
 from headrace.protocol.messages.parts import INITIAL_PART_ROWS
 
-T = TypeVar("T")
-# A procedure that yields whenever it has to wait for an event.
-_Steps = Generator[None, None, T]
-_Outputs = dict[int, OutputFiles]
-
-_RETRY_INTERVAL_S = 2.0
+# The workers share the inputs of a replay, but each gets this many.
+_MIN_SHARE_COUNT = 2
 # A trial that waits this long also runs on another route, and then at growing intervals.
 _COPY_DELAY_S, _COPY_DELAY_FACTOR = 15.0, 4
 
@@ -48,67 +47,24 @@ class Verdict(NamedTuple):
     positions: tuple[int, ...] = ()
 
 
-class _TrialLostError(Exception):
-    pass
-
-
-@dataclass
-class TrialContext:
-    """What all trials of one table of a run share."""
-
-    job_id: str
-    table_index: int
-    # Later positions are inputs that the manifest lacks.
-    input_count: int
-    hosts: StageHosts
-    routes: RoutePlanner
-    canaries: CanaryLeases
-    outbox: Outbox
-    record: ObservationRecord
-    # All tables draw from it.
-    ids: "itertools.count[int]"
-    time_s: float = 0.0
-    comparison_handlers: dict[int, Callable[[Differences | None], None]] = field(
-        default_factory=dict
-    )
-    # `SourceWatch.query_changes`, if the job has `watch_s`.
-    query_changes: Callable[[BitMap, Callable[[bool], None]], None] | None = None
-
-    def is_replayable(self, position: int) -> bool:
-        """A volatile file that has changed may no longer describe the inputs of earlier jobs."""
-        return position < self.input_count or not self.record.has_volatile_change
-
-    def handle_comparison(self, event: OutputsCompared) -> None:
-        self.comparison_handlers.pop(event.request_id)(event.differences)
-
-
 @dataclass(kw_only=True)
-class Trial:
-    """Call `advance` at each tick, and after each call of `request_advance`."""
+class Trial(RouteRunner):
+    """Call `advance` at each tick, and after each call of `request_advance`.
 
-    context: TrialContext
-    route: Route
-    sample: Sample
-    positions: list[int]
-    # The number of `positions` that run first.
-    first_count: int
-    # When they were first leased, perhaps by an earlier coordinator.
+    With `max_row_count` it checks a worker, and an equal first group suffices.
+    """
+
+    # When the first group was first leased, perhaps by an earlier coordinator.
     start_s: float
-    # The others run as far as they are expected to fit in this time.
+    # The other inputs run as far as they are expected to fit in this time.
     second_group_s: float
-    # Whether the pipeline has changed, so that no difference has another explanation.
-    is_strict: bool = False
-    # If set, only the first rows of each input are computed, and an equal first group suffices.
-    max_row_count: int | None = None
-    # Selects the admitted workers that arbitrate for a route with candidates.
+    # Selects the admitted workers that share its inputs, or arbitrate for candidates.
     variant: int = 0
-    request_advance: Callable[[], None] = lambda: None
 
     def __post_init__(self) -> None:
-        self.progress_s = self.context.time_s
-        self._failure: Failure | None = None
-        # Only the failure of a fetch is certain not to come from the user's code.
-        self._has_stage_failed = False
+        super().__post_init__()
+        # Whether an output comes from another trial, and so perhaps from other workers.
+        self._has_inherited_outputs = False
         self._steps = self._run_confirmed_trial()
 
     def advance(self) -> Verdict | None:
@@ -118,11 +74,11 @@ class Trial:
             verdict: Verdict = stop.value
             self.sample.has_matched |= verdict.kind == "equal"
             return verdict
-        except _TrialLostError:
+        except ReplayLostError:
             return Verdict("lost", self.route)
         return None
 
-    def _run_confirmed_trial(self) -> _Steps[Verdict]:
+    def _run_confirmed_trial(self) -> Steps[Verdict]:
         """With `watch_s`, a difference counts only if a later poll finds its inputs unchanged."""
         verdict, answers = (yield from self._run_trial()), []
 
@@ -136,21 +92,65 @@ class Trial:
         while not answers:
             yield
         if answers[0]:
-            raise _TrialLostError
+            self.sample.replayed_outputs.clear()
+            raise ReplayLostError
         return verdict._replace(positions=tuple(self.positions))
 
-    def _run_trial(self) -> _Steps[Verdict]:
-        first, rest = self.positions[: self.first_count], self.positions[self.first_count :]
-        outputs = yield from self._run_inputs(self.route, first, "replay")
-        # An input that a filter drops succeeds also while a later stage is down.
-        if rest and self._failure and not any(files.paths for files in outputs.values()):
+    def _run_trial(self) -> Steps[Verdict]:
+        if self.max_row_count:
+            outputs = yield from self._run_first_inputs()
+        else:
+            outputs = yield from self._run_next_inputs(self.first_count)
+        if self._unstarted and self._has_only_failed(outputs):
             return Verdict("skipped", self.route, failure=self._failure)
+        started_count = len(self.positions) - len(self._unstarted)
         elapsed_s = max(0.1, self.context.time_s - self.start_s)
-        rest = rest[: int(len(first) * self.second_group_s / elapsed_s)]
-        is_enough = rest and self.max_row_count and self._is_comparable(outputs)
+        count = min(int(started_count * self.second_group_s / elapsed_s), len(self._unstarted))
+        is_enough = count and self.max_row_count and self._is_comparable(outputs)
         if is_enough and self._is_explained((yield from self._compare_outputs(None, outputs))):
             return Verdict("equal", self.route)
-        outputs |= yield from self._run_inputs(self.route, rest, "replay")
+        outputs |= yield from self._run_next_inputs(count)
+        verdict = yield from self._judge_outputs(outputs)
+        if verdict.kind != "different" or verdict.failure or not self.max_row_count:
+            return verdict
+        # In few rows a random field can repeat its value, so a difference needs a whole first
+        # group. The inputs on which earlier candidates have differed count towards it.
+        self.sample.different_positions.update(outputs)
+        known_count = max(started_count + count, len(self.sample.different_positions))
+        group_count = min(self.first_count, len(self.positions), MAX_FIRST_GROUP_COUNT)
+        if further_outputs := (yield from self._run_next_inputs(max(group_count - known_count, 0))):
+            return (yield from self._judge_outputs(outputs | further_outputs))
+        return verdict
+
+    def _run_next_inputs(self, count: int) -> Steps[Outputs]:
+        """Run the next `count` inputs, except those that an earlier trial has run whole."""
+        positions = self._take_positions(count)
+        replayed = {} if self.max_row_count else self.sample.replayed_outputs
+        outputs = {key: replayed[key] for key in positions if key in replayed}
+        self._has_inherited_outputs |= bool(outputs)
+        positions = [key for key in positions if key not in outputs]
+        if self.max_row_count:
+            return (yield from self._run_inputs(self.route, positions, "replay"))
+        worker_count = max(len(self.context.hosts.membership.workers_by_stage[0]), 1)
+        share_count = max(_MIN_SHARE_COUNT, math.ceil(len(positions) / worker_count))
+        while positions:
+            keys = self._assign_routes(positions, share_count)
+            positions = positions[len(keys) :]
+            outputs |= yield from self._run_inputs(self.route, keys, "replay")
+        return outputs
+
+    def _assign_routes(self, positions: list[int], share_count: int) -> list[int]:
+        """Give up to `share_count` of `positions` to each admitted worker, and return those."""
+        routes = [self.route]
+        for offset in range(1, math.ceil(len(positions) / share_count)):
+            route = self.context.routes.plan_admitted_route(self.variant + offset)
+            if route and route not in routes:
+                routes.append(route)
+        positions = positions[: share_count * len(routes)]
+        self._input_routes.update(zip(positions, itertools.cycle(routes)))
+        return positions
+
+    def _judge_outputs(self, outputs: Outputs) -> Steps[Verdict]:
         if not self._is_comparable(outputs) or (self.is_strict and self._has_stage_failed):
             return Verdict("skipped", self.route, failure=self._failure)
         differences = yield from self._compare_outputs(None, outputs)
@@ -166,17 +166,21 @@ class Trial:
         return (yield from self._find_random_fields(outputs, differences, control))
 
     def _find_random_fields(
-        self, outputs: _Outputs, differences: Differences, failed_control: Route | None
-    ) -> _Steps[Verdict]:
+        self, outputs: Outputs, differences: Differences, failed_control: Route | None
+    ) -> Steps[Verdict]:
         """A field is random if it varies on the route itself: per call, or else per process.
 
-        A resumed replay can have the stored parts of other workers. It then repeats only the first
-        rows of each input, which use no part.
+        A resumed replay can have the outputs or stored parts of other workers, so it first runs
+        its inputs again. If they may have parts, it repeats only their first rows, which use none.
         """
         roles: list[CanaryRole] = ["repeated_replay", "fresh_replay"]
         reference, row_count = outputs, None
-        if self.sample.may_resume and not self.max_row_count:
-            row_count = INITIAL_PART_ROWS
+        if (self.sample.may_resume or self._has_inherited_outputs) and not self.max_row_count:
+            row_count = INITIAL_PART_ROWS if self.sample.may_resume else None
+            if len(outputs) > 1:  # The workers may not live long enough to repeat all inputs.
+                yield from self._repeat_first_input(outputs, row_count)
+                if self._is_explained(differences):
+                    return Verdict("equal", self.route)
             reference = yield from self._repeat_inputs(self.route, outputs, "replay", (), row_count)
         for role in roles:
             repeated = reference and (
@@ -189,7 +193,7 @@ class Trial:
                 outputs = {position: outputs[position] for position in repeated}
                 differences = yield from self._compare_outputs(None, outputs)
             if not (self._is_explained(differences) or failed_control) and self._plan_control():
-                raise _TrialLostError  # A worker has passed meanwhile, and is the better judge.
+                raise ReplayLostError  # A worker has passed meanwhile, and is the better judge.
             self.sample.random_paths.update(varying)
             if self._is_explained(differences):
                 return Verdict("equal", self.route)
@@ -197,8 +201,21 @@ class Trial:
             return (yield from self._compare_row_counts(outputs, differences))
         return self._build_verdict(differences)
 
-    def _compare_row_counts(self, outputs: _Outputs, differences: Differences) -> _Steps[Verdict]:
-        """Only whole repetitions show whether the number of rows is random too."""
+    def _repeat_first_input(self, outputs: Outputs, row_count: int | None) -> Steps[None]:
+        """Record the fields that vary between two runs of one input that has rows."""
+        keys = [key for key, files in outputs.items() if files.paths][:1]
+        reference = yield from self._run_inputs(self.route, keys, "replay", (), row_count)
+        repeated = yield from self._run_inputs(
+            self.route, reference, "repeated_replay", (), row_count
+        )
+        if repeated:
+            self.sample.random_paths.update((yield from self._compare_outputs(reference, repeated)))
+
+    def _compare_row_counts(self, outputs: Outputs, differences: Differences) -> Steps[Verdict]:
+        """Only whole repetitions show whether the number of rows is random too.
+
+        They resume only from the parts that their own route has stored.
+        """
         if not self._is_explained(differences, [ROW_COUNT_PATH]):
             return self._build_verdict(differences)
         repeated = yield from self._repeat_inputs(self.route, outputs, "repeated_replay")
@@ -211,8 +228,8 @@ class Trial:
         return Verdict("equal", self.route)
 
     def _arbitrate(
-        self, outputs: _Outputs, differences: Differences, control: Route, control_outputs: _Outputs
-    ) -> _Steps[Verdict]:
+        self, outputs: Outputs, differences: Differences, control: Route, control_outputs: Outputs
+    ) -> Steps[Verdict]:
         """Accept `outputs` also if admitted workers agree, as after a change to an input.
 
         Only those workers decide what is random, because a faulty device can vary too.
@@ -237,125 +254,13 @@ class Trial:
     def _plan_control(self) -> Route | None:
         return self.context.routes.plan_control_route(self.route, self.variant)
 
-    def _is_comparable(self, outputs: _Outputs) -> bool:
-        """An input that the manifest lacks is compared only if it gives rows."""
-        if self.is_strict and self.sample.row_counts:
-            return not self.sample.row_counts.keys().isdisjoint(outputs)
-        return any(key < self.context.input_count or files.paths for key, files in outputs.items())
-
     def _is_explained(self, differences: Differences, varying: Iterable[FieldPath] = ()) -> bool:
         """Return whether only random fields differ, including those that are `varying`."""
-        return not _remove_fields(differences, self.sample.random_paths.union(varying))
+        return not remove_fields(differences, self.sample.random_paths.union(varying))
 
     def _build_verdict(self, differences: Differences) -> Verdict:
-        texts = tuple(_remove_fields(differences, self.sample.random_paths).values())
+        texts = tuple(remove_fields(differences, self.sample.random_paths).values())
         return Verdict("different", self.route, texts)
-
-    def _repeat_inputs(
-        self,
-        route: Route,
-        positions: Iterable[int],
-        role: CanaryRole,
-        renewed_ids: Iterable[str] | None = None,
-        row_count: int | None = None,
-    ) -> _Steps[_Outputs]:
-        """These inputs have just succeeded, so if all of them fail, that is probably transient."""
-        context = self.context
-        deadline_s = context.time_s + MIN_OUTAGE_TIMEOUT_S
-        if role != "fresh_replay":
-            renewed_ids = ()
-        elif renewed_ids is None:
-            renewed_ids = route.values()
-        while True:
-            retry_s = context.time_s + _RETRY_INTERVAL_S
-            outputs = yield from self._run_inputs(route, positions, role, renewed_ids, row_count)
-            if outputs or retry_s > deadline_s:
-                return outputs
-            renewed_ids = ()
-            while context.time_s < retry_s:
-                yield
-
-    def _run_inputs(
-        self,
-        route: Route,
-        positions: Iterable[int],
-        role: CanaryRole,
-        renewed_ids: Iterable[str] = (),
-        row_count: int | None = None,
-    ) -> _Steps[_Outputs]:
-        """Return the outputs of those of `positions` that succeed, or their first `row_count`."""
-        context, reports = self.context, []
-        if not (positions := list(filter(context.is_replayable, positions))):
-            return {}
-        if not context.routes.is_usable(route):
-            raise _TrialLostError
-
-        def handle_results(results: dict[int, CanaryResult], _: float) -> None:
-            reports.append(results)
-            self.request_advance()
-
-        options = replace(
-            context.hosts.build_options(route),
-            max_row_count=row_count or self.max_row_count,
-            renewed_worker_ids=tuple(sorted(set(renewed_ids))),
-            renewal_id=next(context.ids),
-        )
-        context.canaries.lease_canaries(
-            route[0], BitMap(positions), 1 << context.table_index, handle_results, role, options
-        )
-        while not reports and context.routes.is_usable(route):
-            yield
-        self.progress_s = context.time_s
-        results, outputs, is_lost = reports[0] if reports else {}, {}, False
-        for position in positions:
-            if isinstance(result := results.get(position), OutputFiles):
-                outputs[position] = result
-                del self.sample.loss_counts[position]
-            elif isinstance(result, Failure):
-                is_fetch = any(
-                    s.name == result.stage and "fetch" in (s.kind, s.name)
-                    for s in context.hosts.membership.stages
-                )
-                if not (is_fetch and self._has_stage_failed):
-                    self._failure, self._has_stage_failed = result, not is_fetch
-            else:
-                is_lost = True
-                self.sample.loss_counts[position] += 1
-        if is_lost:
-            raise _TrialLostError
-        return {key: files for key, files in outputs.items() if context.is_replayable(key)}
-
-    def _compare_outputs(self, old: _Outputs | None, new: _Outputs) -> _Steps[Differences]:
-        """Compare the inputs that both have. None stands for the stored outputs."""
-        context, results = self.context, []
-
-        def handle_differences(differences: Differences | None) -> None:
-            results.append(differences)
-            self.request_advance()
-
-        positions = filter(context.is_replayable, new)
-        new = {key: new[key] for key in positions if old is None or key in old}
-        old_files = {key: (self.sample.files if old is None else old).get(key) for key in new}
-        request_id = next(context.ids)
-        context.comparison_handlers[request_id] = handle_differences
-        is_check = self.max_row_count is not None
-        command = CompareOutputs(
-            context.job_id,
-            request_id,
-            old_files,
-            new,
-            is_check,
-            self.is_strict,
-            context.table_index,
-        )
-        context.outbox.add_command(command)
-        while not results:
-            yield
-        self.progress_s = context.time_s
-        if results[0] is None:
-            self.sample.loss_counts.update(new.keys())
-            raise _TrialLostError
-        return results[0]
 
 
 class TrialGroup:
@@ -398,12 +303,3 @@ class TrialGroup:
                     self._trials.clear()
                     return verdict
         return None
-
-
-def _remove_fields(differences: Differences, paths: set[FieldPath]) -> Differences:
-    """Omit the fields at `paths`, and those nested in them."""
-    return {
-        path: text
-        for path, text in differences.items()
-        if not any(path[: len(removed)] == removed for removed in paths)
-    }

@@ -17,15 +17,21 @@ from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S, JobReplay
 from headrace.coordinator.replay.routes import Route
-from headrace.coordinator.replay.samples import RecentOutputs, Sample
-from headrace.coordinator.replay.trial import Trial, TrialContext, TrialGroup, Verdict
+from headrace.coordinator.replay.runner import TrialContext
+from headrace.coordinator.replay.samples import (
+    MAX_FIRST_GROUP_COUNT,
+    MAX_LOSS_COUNT,
+    RecentOutputs,
+    Sample,
+)
+from headrace.coordinator.replay.trial import Trial, TrialGroup, Verdict
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages.job import WorkerSpec
 
 # About one batch: a check starts with inputs that have this many rows, but with few inputs.
-CHECKED_ROW_COUNT, _MAX_FIRST_GROUP_COUNT = 16, 4
+CHECKED_ROW_COUNT = 16
 # A check whose first inputs differ runs more of them, to tell a difference from noise.
 _SECOND_GROUP_S = 3.0
 # The storage reads the rows of a sample once for all workers, so a sample is kept this long.
@@ -54,6 +60,10 @@ class _Candidate:
     sample: Sample | None = None
     next_trial_s: float = -math.inf
     loss_count: int = 0
+    # The route of its latest trial, if that was lost.
+    lost_route: Route | None = None
+    # Those of its losses that no worker's departure explains.
+    own_loss_count: int = 0
     difference_count: int = 0
     # Its latest difference, if no admitted worker could arbitrate.
     verdict: Verdict | None = None
@@ -303,7 +313,14 @@ class WorkerChecks:
         if not any(self._limits.has_share(worker_id, index) for index in indexes):
             self._finish_check(candidate, CheckResult(frozenset(indexes)))
             return
-        if not (positions := [k for k in sample.list_safe_positions() if k in sample.row_counts]):
+        if route := candidate.lost_route:
+            candidate.own_loss_count += context.routes.is_usable(route)
+            candidate.lost_route = None
+        positions = [key for key in sample.positions if key in sample.row_counts]
+        # Workers also die during their checks by chance, so only its own losses exempt a candidate.
+        max_loss_count = MAX_LOSS_COUNT * min(len(positions), MAX_FIRST_GROUP_COUNT)
+        if candidate.own_loss_count >= max_loss_count:
+            candidate.own_loss_count = 0
             self._sample_expiry_s = context.time_s
             self._skip_check(candidate, "the inputs were lost with their workers or files")
             return
@@ -313,8 +330,9 @@ class WorkerChecks:
         if route := context.routes.plan_route(worker_id, variant, may_use_candidates=True):
             # An input that has changed must not be in the first group of each trial.
             turn_count = candidate.difference_count + exclusion_count
-            offset = turn_count * _MAX_FIRST_GROUP_COUNT % len(positions)
+            offset = turn_count * MAX_FIRST_GROUP_COUNT % len(positions)
             positions = positions[offset:] + positions[:offset]
+            positions = sample.order_positions(positions, prefers_new=True)
             has_failed = candidate.failed_commit_count is not None
             trial = Trial(
                 context=context,
@@ -360,6 +378,7 @@ class WorkerChecks:
             delay_s = min(_LOSS_DELAY_S * 2**candidate.loss_count, _MAX_LOSS_DELAY_S)
             candidate.next_trial_s = time_s + delay_s
             candidate.loss_count += delay_s < _MAX_LOSS_DELAY_S
+            candidate.lost_route = verdict.route if verdict.kind == "lost" else None
         elif verdict.kind == "different":
             self._record_difference(candidate, verdict)
         elif candidate.failed_commit_count is None:
@@ -425,11 +444,11 @@ class WorkerChecks:
 
 def _count_first_group(sample: Sample, positions: list[int]) -> int:
     row_count = 0
-    for input_count, position in enumerate(positions[:_MAX_FIRST_GROUP_COUNT], start=1):
+    for input_count, position in enumerate(positions[:MAX_FIRST_GROUP_COUNT], start=1):
         row_count += sample.row_counts[position]
         if row_count >= CHECKED_ROW_COUNT:
             return input_count
-    return _MAX_FIRST_GROUP_COUNT
+    return MAX_FIRST_GROUP_COUNT
 
 
 def _describe_verdict(verdict: Verdict) -> str:

@@ -160,12 +160,19 @@ def read_input_rows(
     store: TableStore, path: str, input_ids: pa.Array, schema: str
 ) -> Iterator[pa.Table]:
     """Yield the rows of `input_ids` in the file at `path`, with `build_file_schema(schema)`."""
-    file_schema = build_file_schema(schema)
     with open_file(store, path) as file:
-        for index in range(file.num_row_groups):
-            if (is_member := match_rows(file, input_ids, [index])).any():
-                for batch in select_rows(iterate_rows(file, [index]), is_member):
-                    yield conform_rows(pa.Table.from_batches([batch]), schema, file_schema)
+        yield from iterate_input_rows(file, input_ids, schema)
+
+
+def iterate_input_rows(
+    file: DataFileReader, input_ids: pa.Array, schema: str
+) -> Iterator[pa.Table]:
+    """Like `read_input_rows`, for a file that is open."""
+    file_schema = build_file_schema(schema)
+    for index in range(file.num_row_groups):
+        if (is_member := match_rows(file, input_ids, [index])).any():
+            for batch in select_rows(iterate_rows(file, [index]), is_member):
+                yield conform_rows(pa.Table.from_batches([batch]), schema, file_schema)
 
 
 def sort_rows(rows: pa.Table) -> pa.Table:

@@ -21,7 +21,7 @@ from headrace.table.delta.live_files import LiveFiles
 from headrace.table.delta.table_store import TableStore
 from headrace.table.index.lineage import FileLineage
 from headrace.table.index.search import SortedIndex, search_index
-from headrace.table.reading.data_files import match_rows, open_file, read_input_rows
+from headrace.table.reading.data_files import iterate_input_rows, match_rows, open_ahead, open_file
 from headrace.table.replay.comparison import Output
 from headrace.units import MIB
 
@@ -140,22 +140,22 @@ class ReplaySample:
 
 
 def read_output(store: TableStore, input_id: str, files: OutputFiles) -> Output:
-    id_array, row_count = pa.array([input_id]), 0
-    for path in files.paths:
-        with open_file(store, path) as file:
-            row_count += int(match_rows(file, id_array).sum())
-    if not (files.schema and row_count):
-        return Output(0, pa.table({}))
+    """Open each file once. A remote one of the size of a check's rows takes one read."""
+    id_array, row_count, size_bytes = pa.array([input_id]), 0, 0
     tables: list[pa.Table] = []
-    for rows in chain_iterables.from_iterable(
-        read_input_rows(store, path, id_array, files.schema) for path in files.paths
-    ):
-        # The copy releases the rows of other inputs that were read with these.
-        tables.append(rows.sort_by("row_index"))
-        size_bytes = sum(table.nbytes for table in tables)
-        if size_bytes > _MAX_COMPARED_BYTES or sum(map(len, tables)) == row_count:
-            break
-    return Output(row_count, pa.concat_tables(tables))
+    read_count = 0
+    for path, opener in open_ahead(store, files.paths):
+        with open_file(store, path, opener=opener) as file:
+            row_count += int(match_rows(file, id_array).sum())
+            if not files.schema or read_count == row_count or size_bytes > _MAX_COMPARED_BYTES:
+                continue
+            for rows in iterate_input_rows(file, id_array, files.schema):
+                # The copy releases the rows of other inputs that were read with these.
+                tables.append(rows.sort_by("row_index"))
+                size_bytes, read_count = size_bytes + tables[-1].nbytes, read_count + len(rows)
+                if size_bytes > _MAX_COMPARED_BYTES or read_count == row_count:
+                    break
+    return Output(row_count, pa.concat_tables(tables)) if tables else Output(0, pa.table({}))
 
 
 @dataclass(frozen=True)

@@ -132,7 +132,7 @@ class Dataflow:
         if attempt.role not in CANARY_ROLES:
             self._context.table_mask |= attempt.table_mask
         if record := attempt.record:
-            replay_role = attempt.role if attempt.is_whole_replay else ""
+            replay_role = _describe_replay(attempt)
             has_parts = replay_role or attempt.role not in CANARY_ROLES
             is_cached = has_parts and attempt.position not in self.uncached_positions
             parts = record.stored_parts if is_cached else ()
@@ -534,3 +534,14 @@ class Dataflow:
             attempt.has_rows |= segment.row_count > 0
             if self.mark_written(segment) and attempt.is_whole:
                 self.settle_attempts([attempt.attempt_id], "done" if attempt.has_rows else "empty")
+
+
+def _describe_replay(attempt: Attempt) -> str:
+    """Return `SplitOptions.replay_role`.
+
+    A repetition shows what varies on its own workers, so it resumes from no part of others.
+    """
+    if not attempt.is_whole_replay:
+        return ""
+    hosts = attempt.options.hosts if attempt.options and attempt.role != "replay" else {}
+    return " ".join([attempt.role, *(hosts[index].worker_id for index in sorted(hosts))])
