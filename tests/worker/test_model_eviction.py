@@ -7,7 +7,7 @@ from headrace.protocol.messages.executor import RunTask
 from headrace.protocol.messages.job import InputRecord, StageSpec
 from headrace.protocol.messages.peer import SettleAttempts
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
-from headrace.units import MIB
+from headrace.units import KIB, MIB
 from headrace.worker.commands import GrantAllocation
 from headrace.worker.events import AllocationRequested, MappingReserved
 from tests.support.worker_driver import WorkerDriver
@@ -94,3 +94,33 @@ def test_waiting_mapping_is_granted_once_another_process_has_reserved_its_file()
     assert driver.list_messages(GrantAllocation) == [GrantAllocation(executor_id, 7)]
     assert driver.state.ledger.overhead_bytes == 0
     assert not driver.killed_names
+
+
+def test_nothing_is_stopped_while_tasks_finish_between_the_samples():
+    driver = WorkerDriver(STAGES, None, {"embed": 300 * MIB})
+    driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
+    for index in range(20):
+        driver.transfer_rows(driver.offer_rows(1, KIB), 1, position=1, path=(2 * index,))
+        if not index:
+            driver.request_heap("fetch", 20 * MIB, 10 * MIB)
+        driver.finish_task("embed", 300 * MIB)
+        driver.advance_time(0.1)
+
+    assert driver.killed_names == []
+
+
+@pytest.mark.parametrize(("shortfall_mib", "expected_name"), [(1, "fetch"), (35, "write")])
+def test_writer_is_stopped_only_if_no_smaller_executor_frees_enough(shortfall_mib, expected_name):
+    heaps = {"fetch": 30 * MIB, "embed": 300 * MIB, "write": 45 * MIB}
+    driver = WorkerDriver(STAGES, None, heaps)
+    driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
+    driver.finish_task("fetch")
+    driver.state.ledger.set_heap(driver.executor_ids["fetch"], heaps["fetch"])
+    driver.transfer_rows(driver.offer_rows(2, 40 * MIB), 1, position=1, path=(0,), row_count=40)
+    driver.advance_time(1)
+
+    driver.request_heap("write", 40 * MIB, shortfall_mib * MIB)
+    while not driver.killed_names and driver.now_s < 10:
+        driver.advance_time(0.1)
+
+    assert driver.killed_names[0] == expected_name

@@ -75,7 +75,7 @@ class MemoryReclaimer:
         self._bundles = bundles
         self._links = links
         self._oversize = OversizeReporter(context, flow, supervision)
-        self._stalled_tick_count = 0
+        self._stalled_tick_count = self._batch_count = 0
         self._repeat_counts: Counter[tuple[object, ...]] = Counter()
 
     def handle_tick(self) -> None:
@@ -87,7 +87,10 @@ class MemoryReclaimer:
                 self._refuse_without_waiting(request)
         first_request = min(self._grants.waiting, key=_has_no_work, default=None)
         denied_bytes, self._flow.denied_bytes = self._flow.denied_bytes, 0
-        is_moving = self._is_moving(first_request, denied_bytes)
+        # Short tasks can all fall between the samples of several ticks.
+        batch_count = sum([pool.counters.batch_count for pool in self._pools])
+        is_moving = batch_count != self._batch_count or self._is_moving(first_request, denied_bytes)
+        self._batch_count = batch_count
         self._stalled_tick_count = 0 if is_moving else self._stalled_tick_count + 1
         is_stalled = self._stalled_tick_count >= _STALLED_TICK_COUNT
         if first_request is None:
@@ -547,8 +550,25 @@ class MemoryReclaimer:
             is_own_request = request.pool.is_writer and request.executor is suspect.executor
             if is_own_request and request.size_bytes > ledger.available_bytes:
                 # It cannot discard the rows while it waits, and another input would be suspected.
-                self._supervision.stop_executor(request.executor)
+                self._unblock_writer(request)
         return is_retried
+
+    def _unblock_writer(self, request: MemoryRequest) -> None:
+        """Stop an executor that is smaller than the writer and loses no work, or else the writer.
+
+        A new writer needs more memory while it loads its libraries than this one holds.
+        """
+        writer, ledger = request.executor, self._ledger
+        candidates = [
+            executor
+            for executor in self._executors
+            if executor is not writer
+            and executor.ready_heap_bytes < writer.ready_heap_bytes
+            and (executor.is_idle or self._has_only_obsolete_rows(executor))
+            and request.size_bytes <= ledger.available_bytes + executor.measure_held_bytes(ledger)
+        ]
+        if not self._evict_cheapest(candidates, request):
+            self._supervision.stop_executor(writer)
 
     def _has_shared_writer(self, suspect: Suspect) -> bool:
         """Return whether the suspect is the writer's work, which may include other inputs' rows."""
