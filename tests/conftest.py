@@ -35,6 +35,10 @@ SMOKE_PATHS = (
 )
 
 
+def pytest_configure(config):
+    config.pluginmanager.import_plugin("tests.support.leaks")
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     for item in items:
