@@ -22,11 +22,12 @@ and such an executor was stopped first, for 1 MiB, beside two idle ones. A model
 
 ## The remaining 1 in 50
 
-CI failed `test_model_with_three_quarters_of_the_budget` on Python 3.15 again. With a model that is 2 MiB larger and 16 copies on three cores, it failed 3 of 48 runs, and a trace of each stop showed two causes.
+CI failed `test_model_with_three_quarters_of_the_budget` on Python 3.15 again. With a model that is 2 MiB larger and 16 copies on three cores, it failed 3 of 48 runs, and a trace of each stop showed three causes.
 
 | Cause | Fix |
 |---|---|
 | Two ticks in a row sampled no working executor, although the model had finished tasks between them. That counted as a stall, and the model was stopped for the start of a fetch executor | A tick in which any call has finished is no stall |
 | The writer lacked 1 MiB, and was stopped beside a decoder of 30 MiB without work. A new writer needs 40 MiB more while it loads pyarrow, and only the model could free that | An executor that is smaller than the writer and loses no work is stopped first |
+| On a saturated machine a decoder started slowly enough to count as a model, so it was not stopped in the model's place | A stage without slots and with under an eighth of the largest heap is cheap to restart |
 
-Both have a test without processes in the same file.
+All have a test without processes in the same file.

@@ -124,3 +124,23 @@ def test_writer_is_stopped_only_if_no_smaller_executor_frees_enough(shortfall_mi
         driver.advance_time(0.1)
 
     assert driver.killed_names[0] == expected_name
+
+
+def test_small_stage_with_a_slow_start_is_stopped_before_a_model_with_obsolete_rows():
+    stages = [StageSpec(name="decode", kind="flat_map"), *STAGES[1:]]
+    driver = WorkerDriver(stages, None, {"decode": 30 * MIB, "embed": 300 * MIB})
+    driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
+    driver.finish_task("decode")
+    driver.state._pools[0].monitor.meter.start_s = 10
+    assert driver.state._pools[0].is_model
+    driver.state.ledger.set_heap(driver.executor_ids["embed"], 300 * MIB)
+    driver.transfer_rows(driver.offer_rows(1, MIB), 1, position=1)
+    driver.statuses["embed"] = ExecutorStatus(1, 0, 1, row_count=1)
+    driver.send_peer_message(SettleAttempts([1], "retry"))
+
+    size_bytes = driver.state.ledger.available_bytes + MIB
+    driver.send_event(AllocationRequested(driver.executor_ids["embed"], 1, size_bytes, 300 * MIB))
+    while not driver.killed_names and driver.now_s < 10:
+        driver.advance_time(0.1)
+
+    assert driver.killed_names == ["decode"]

@@ -601,7 +601,11 @@ class MemoryReclaimer:
         pool = self._supervision.get_pool(executor)
         if not pool.runs_user_code:
             return not pool.is_writer
-        return not (pool.is_model or pool.find_dependent_attempts(executor))
+        # On a loaded machine every stage starts as slowly as a model, but stays much smaller.
+        largest_bytes = max(other.ready_heap_bytes for other in self._executors)
+        is_small = executor.ready_heap_bytes < _MINOR_GROWTH_SHARE * largest_bytes
+        is_model = self._has_slots(executor) or (pool.is_model and not is_small)
+        return not (is_model or pool.find_dependent_attempts(executor))
 
     def _has_slots(self, executor: ExecutorState) -> bool:
         return self._supervision.get_pool(executor).layout.slot_count is not None
