@@ -252,3 +252,29 @@ def test_run_command_installs_a_file_of_requirements(tmp_path):
     )
 
     assert polars.read_delta(str(tmp_path / "table"))["value"].to_list() == ["5"]
+
+
+def publish_directory(directory, build):
+    if not directory.exists():
+        write_source_project(directory, "pass")
+    build_wheel(directory, "sample_library", "1", f"VERSION = {build!r}")
+    return [directory]
+
+
+def publish_flat_index(directory, build):
+    build_wheel(directory, "sample_library", "1", f"VERSION = {build!r}")
+    return ["--no-index", f"--find-links {directory}", "sample-library"]
+
+
+def publish_data_file(directory, build):
+    source = "import pathlib, sys; VERSION = pathlib.Path(sys.prefix, 'build.txt').read_text()"
+    files = {"sample_library-1.data/data/build.txt": build}
+    return [build_wheel(directory, "sample_library", "1", source, files=files)]
+
+
+@pytest.mark.parametrize("publish", [publish_directory, publish_flat_index, publish_data_file])
+def test_job_gets_the_latest_build_of_an_unchanged_version(submit_job, tmp_path, publish):
+    for build in ("first", "second"):
+        job = submit_job(read_version, publish(tmp_path / "project", build))
+
+        assert read_values(job) == {build}

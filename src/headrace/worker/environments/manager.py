@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import re
 import secrets
 import sys
 from pathlib import Path
@@ -21,6 +22,9 @@ logger = logging.getLogger(__name__)
 MAX_ENVIRONMENT_COUNT = 8
 # Each download or installation of uv has threads and buffers of its own.
 _BUDGET_PER_TASK_BYTES = 256 * MIB
+# uv's cache does not notice a new build of one version in a source directory or a flat index. It
+# does for the path of a wheel.
+_REBUILT_SOURCE_PATTERN = re.compile(r"(?:^|[\s=@])(?:-f|--find-links|(?:file:|/)(?!\S+\.whl\b))")
 
 
 class InstallationError(HeadraceError):
@@ -88,7 +92,9 @@ class EnvironmentManager:
             if digest not in self._overlays:
                 logger.info("installed %s", ", ".join(names))
             # An earlier one has compiled bytecode, and perhaps the running fork server.
-            self._overlays[digest] = self._overlays.pop(digest, overlay)
+            earlier = self._overlays.pop(digest, overlay)
+            # A cleaner may have deleted the scratch directory.
+            self._overlays[digest] = earlier if earlier.python_path.exists() else overlay
             if len(self._overlays) > MAX_ENVIRONMENT_COUNT:
                 overlay = self._overlays.pop(next(iter(self._overlays)))
             return self._overlays[digest]
@@ -106,6 +112,8 @@ class EnvironmentManager:
             f"--requirements={overlay.requirements_path}",
             f"--constraints={overlay.constraints_path}",
         ]
+        if _REBUILT_SOURCE_PATTERN.search(requirements.text) or "UV_FIND_LINKS" in os.environ:
+            command.append("--no-cache" if os.environ.get("UV_OFFLINE") else "--refresh")
         variables = self._build_variables()
         # A worker that joins later must find the same versions. Some indexes have no upload times.
         for options in ([f"--exclude-newer={requirements.submission_time}"], []):

@@ -1,5 +1,6 @@
 """A virtual environment with only the packages that the worker lacks. All methods block."""
 
+import csv
 import hashlib
 import os
 import re
@@ -16,7 +17,7 @@ from headrace.protocol.release import PYTHON_VERSION
 
 _STUB_FILE_NAMES = ("METADATA", "RECORD", "headrace-stub")
 # These entries of a RECORD file depend on the time or the directory of the installation.
-_VOLATILE_ENTRY_PATTERN = re.compile(rb"\.\./|[^/]+\.dist-info/(?!METADATA,)")
+_VOLATILE_ENTRY_PATTERN = re.compile(r"[^/]+\.dist-info/(?!METADATA$|entry_points\.txt$)")
 
 
 class Overlay:
@@ -63,9 +64,12 @@ class Overlay:
         """Return the digest of the lock: the name, version and file hashes of each package."""
         digest = hashlib.sha256(PYTHON_VERSION.encode())
         for path in sorted(self.package_directory.glob("*.dist-info/RECORD")):
-            for entry in sorted(path.read_bytes().splitlines(keepends=True)):
-                if not _VOLATILE_ENTRY_PATTERN.match(entry):
-                    digest.update(entry)
+            for name, file_hash, _ in sorted(csv.reader(path.read_text().splitlines())):
+                if name.startswith("../"):  # The first line of a script names this directory.
+                    data = (self.package_directory / name).read_bytes()
+                    file_hash = hashlib.sha256(data.replace(bytes(self.directory), b"")).hexdigest()
+                if not _VOLATILE_ENTRY_PATTERN.match(name):
+                    digest.update(f"{name},{file_hash}\n".encode())
         return digest.hexdigest()
 
     def delete(self) -> None:
