@@ -184,3 +184,34 @@ def test_setting_that_a_stage_makes_in_take_is_not_the_scripts(monkeypatch):
 
     assert ImageFile.LOAD_TRUNCATED_IMAGES
     assert "PIL.ImageFile.LOAD_TRUNCATED_IMAGES" not in read_settings()
+
+
+RESET_MODULE = """
+import decimal, numpy
+decimal.getcontext().prec = 4
+numpy.set_printoptions(precision=2)
+DIVISOR = 3
+def format_quotients(): return f"{decimal.Decimal(1) / 3} {numpy.array([1 / 3])}"
+def format_with_variable(): return format_quotients() * (DIVISOR // 3)
+"""
+RESET_SCRIPT = """
+import decimal, numpy, polars
+import headrace as hr
+from quotients import {name}
+decimal.getcontext().prec = 28
+numpy.set_printoptions(precision=8)
+pipeline = hr.from_items([1]).map(lambda _: dict(text={name}()))
+pipeline.write_delta("table").run(memory="1GiB", cpus=1)
+print(*polars.read_delta("table")["text"])
+"""
+
+
+@pytest.mark.parametrize("name", ["format_quotients", "format_with_variable"])
+def test_script_restores_a_default_that_an_import_has_changed(tmp_path, name):
+    (tmp_path / "quotients.py").write_text(RESET_MODULE)
+    (tmp_path / "script.py").write_text(RESET_SCRIPT.format(name=name))
+
+    command = [sys.executable, "script.py"]
+    output = subprocess.check_output(command, cwd=tmp_path, env=build_environment(), text=True)
+
+    assert output.strip() == f"0.{'3' * 28} [0.33333333]"

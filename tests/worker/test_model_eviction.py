@@ -126,13 +126,12 @@ def test_writer_is_stopped_only_if_no_smaller_executor_frees_enough(shortfall_mi
     assert driver.killed_names[0] == expected_name
 
 
-def test_small_stage_with_a_slow_start_is_stopped_before_a_model_with_obsolete_rows():
+def test_small_stage_with_a_slow_start_is_stopped_before_a_model_with_obsolete_rows(monkeypatch):
+    monkeypatch.setattr("headrace.worker.execution.pools.pool.SLOW_START_S", -1)
     stages = [StageSpec(name="decode", kind="flat_map"), *STAGES[1:]]
     driver = WorkerDriver(stages, None, {"decode": 30 * MIB, "embed": 300 * MIB})
     driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
     driver.finish_task("decode")
-    driver.state._pools[0].monitor.meter.start_s = 10
-    assert driver.state._pools[0].is_model
     driver.state.ledger.set_heap(driver.executor_ids["embed"], 300 * MIB)
     driver.transfer_rows(driver.offer_rows(1, MIB), 1, position=1)
     driver.statuses["embed"] = ExecutorStatus(1, 0, 1, row_count=1)

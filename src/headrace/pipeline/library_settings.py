@@ -201,6 +201,25 @@ def apply_settings(result: Any, values: dict[str, object]) -> Any:
     return result
 
 
+def undo_import_changes(
+    earlier_values: dict[str, object], result: Any, values: dict[str, object]
+) -> Any:
+    """Give the client's `values` to the settings that the imports of a stage have changed.
+
+    The client has run those imports too, and its script may then have restored a default.
+    `earlier_values` are the `read_row_settings` of this process before the imports.
+    """
+    current_values = read_row_settings()
+    for name in current_values.keys() | earlier_values.keys():
+        setting = _SETTINGS[name]
+        actual, earlier, expected = (
+            item.get(name, setting.default) for item in (current_values, earlier_values, values)
+        )
+        if actual not in (earlier, expected):
+            setting.write(sys.modules[setting.module_name], expected)
+    return result
+
+
 def copy_to_thread(values: dict[str, object]) -> None:
     """Apply those of this process's `values` that only another thread or context has."""
     current_values = _read_values()

@@ -49,7 +49,9 @@ from headrace.pipeline.library_settings import (
     apply_settings,
     copy_to_thread,
     ignore_changed_settings,
+    read_row_settings,
     read_settings,
+    undo_import_changes,
 )
 from headrace.pipeline.module_state import Variable, load_program
 from headrace.pipeline.packaging.capture import Capture
@@ -207,10 +209,11 @@ class CodePackager:
     def _pickle_program(self, root: object, capture: Capture, script: dict[str, object]) -> bytes:
         variables = _compress_variables(_stage_effects.restore_originals(capture.variables))
         call = _DeferredCall(restore_script, (root, script, _get_log_levels()))
-        data = _StagePickler(self._module_names, capture).pickle_value(call)
+        pickler = _StagePickler(self._module_names, capture)
         if not capture.variables:  # Executors then need not import the code that restores them.
-            return data
-        return pickle.dumps(_DeferredCall(load_program, (variables, data)))
+            return pickler.pickle_value(_preserve_settings(call))
+        call = _DeferredCall(load_program, (variables, pickler.pickle_value(call)))
+        return pickle.dumps(_preserve_settings(call))
 
     def _package_row_classes(self, capture: Capture) -> dict[tuple[str, str], bytes]:
         """Return programs that restore what the methods of a row's object read, by its class.
@@ -311,8 +314,13 @@ def _load_client_program(
 
 def _add_process_state(stage_name: str, factory: object) -> _DeferredCall:
     call = _DeferredCall(register_definitions, (factory, _PickledDefinitions(), stage_name))
-    # Without settings, executors need not import the code that applies them.
-    return _DeferredCall(apply_settings, (call, values)) if (values := read_settings()) else call
+    return _DeferredCall(apply_settings, (call, read_settings()))
+
+
+def _preserve_settings(call: _DeferredCall) -> _DeferredCall:
+    """Arguments are unpickled in order, so the first one precedes the imports of `call`."""
+    earlier_values = _DeferredCall(read_row_settings, ())
+    return _DeferredCall(undo_import_changes, (earlier_values, call, read_row_settings()))
 
 
 def _compress_variables(variables: dict[Location, Variable]) -> dict[Location, Variable]:
