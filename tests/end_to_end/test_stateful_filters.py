@@ -76,3 +76,12 @@ def test_input_that_fails_in_a_later_stage_gets_its_rows_again(run_pipeline, tmp
 
     assert list_keys(rows) == [key for key in range(INPUT_COUNT) if key != 7]
     assert list(errors) == ["7"]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a replay's process gets new inputs")
+def test_replay_of_committed_inputs_leaves_no_state(run_pipeline):
+    run_pipeline(create_inputs([0, 1]).filter(Deduplicator))
+
+    rows, _ = run_pipeline(create_inputs([0, 1, *range(2, 500), 0, 1]).filter(Deduplicator))
+
+    assert list_keys(rows) == [0, 0, 1, *range(1, 500)]

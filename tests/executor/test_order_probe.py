@@ -152,3 +152,11 @@ def test_reordering_of_large_rows_is_refused():
 
     with pytest.raises(RowOrderError):
         run_batches(reverse_rows, [[1, 2, 3]])
+
+
+@pytest.mark.parametrize(
+    "values", [["a", "b", "c"], [10, 11, 12, 13, 14, 15]], ids=["ids", "numbers"]
+)
+def test_reordered_column_is_refused_after_a_rename(values):
+    with pytest.raises(RowOrderError):
+        run_batches(lambda x: x[::-1], [values])
