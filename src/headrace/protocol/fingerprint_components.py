@@ -7,6 +7,9 @@ from collections.abc import Container, Iterable
 # The components that cover the whole state of a stage. Format versions 2 and 3 stored only the
 # others.
 STATE_PREFIX = "state of "
+# The settings of libraries, which count only if both fingerprints have any such component. Release
+# ab58ba4 stored none.
+SETTING_PREFIX = f"{STATE_PREFIX}setting "
 # Such a component has no digest. It records a name in `write_delta(volatile_values=)`.
 VOLATILE_PREFIX = "volatile "
 # Such a component has the order of the dicts in the component that the rest of its name gives.
@@ -27,9 +30,12 @@ def list_changed_components(old: dict[str, str], new: dict[str, str]) -> list[st
         _select_components(components, VOLATILE_PREFIX).keys() for components in (old, new)
     )
     volatile_names = old_names | new_names
-    old_state, new_state = (
-        _select_components(components, STATE_PREFIX) for components in (old, new)
+    old_state, new_state = map(_select_state, (old, new))
+    old_settings, new_settings = (
+        _select_components(components, SETTING_PREFIX) for components in (old, new)
     )
+    if old_settings and new_settings:
+        old_state, new_state = old_state | old_settings, new_state | new_settings
     if not (old_state and new_state):
         ignored_prefixes = (STATE_PREFIX, VOLATILE_PREFIX, "code of ")
         components = {
@@ -87,6 +93,11 @@ def hide_keys(component: str, named_keys: Container[str]) -> str:
 def reveal_keys(message: str) -> str:
     """Return `message` with the keys that this process has hidden. Never store or send it."""
     return _KEY_DIGEST_PATTERN.sub(lambda match: _hidden_keys.get(match[0], match[0]), message)
+
+
+def _select_state(components: dict[str, str]) -> dict[str, str]:
+    others = {name: v for name, v in components.items() if not name.startswith(SETTING_PREFIX)}
+    return _select_components(others, STATE_PREFIX)
 
 
 def _hash_word(word: str) -> str:

@@ -16,6 +16,7 @@ from headrace.pipeline.fingerprint.state_walker import ComponentKey, compute_sta
 from headrace.pipeline.library_settings import read_row_settings
 from headrace.pipeline.stage import Stage
 from headrace.protocol.fingerprint_components import (
+    SETTING_PREFIX,
     STATE_PREFIX,
     VOLATILE_PREFIX,
     hide_keys,
@@ -36,9 +37,10 @@ def add_fingerprint(spec: StageSpec, stage: Stage, volatile_names: Collection[st
     legacy_digests = _compute_legacy_digests(stage, components) if state.digests else {}
     if digests := _stage_effects.restore_originals(state.digests):
         components |= {f"{STATE_PREFIX}{key.component}": digest for key, digest in digests.items()}
+        components[f"{SETTING_PREFIX}format"] = "1"
         for name, value in read_row_settings().items():
             if not is_volatile(f"value {name}", volatile_names):
-                components[f"{STATE_PREFIX}value {name}"] = compute_digest(value)
+                components[f"{SETTING_PREFIX}value {name}"] = compute_digest(value)
         components |= {f"{VOLATILE_PREFIX}{hide_keys(name, ())}": "" for name in volatile_names}
     paths = sorted(walker.paths.union(filter(os.path.isabs, state.texts)))
     named_paths = tuple(heapq.nsmallest(_MAX_PATH_COUNT, paths, key=len))

@@ -48,6 +48,7 @@ from headrace.pipeline.analysis.source_file import (
     read_imported_files,
     read_source_file,
 )
+from headrace.pipeline.fingerprint.released_options import BASE_OPTIONS, omit_added_options
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.process_values import is_process_value, mask_process_values
 
@@ -171,7 +172,9 @@ class BaseWalker(ProgramHasher):
             members = _remove_modified(value, describe_class(value))
             return ["class", value.__bases__, members, *metaclasses]
         return [
-            _remove_modified(type(value), item) if is_instance_state(item, value) else item
+            _remove_modified(type(value), omit_added_options(type(value), item, BASE_OPTIONS))
+            if is_instance_state(item, value)
+            else item
             for item in describe_object(value, include_internals=self._is_item)
         ]
 

@@ -46,6 +46,7 @@ from headrace.pipeline.fingerprint.base_walker import (
     is_instance_state,
 )
 from headrace.pipeline.fingerprint.name_uses import NameUses, find_uses
+from headrace.pipeline.fingerprint.released_options import STATE_OPTIONS, omit_added_options
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.module_state import has_settings
 from headrace.pipeline.process_values import describe_seed, reduce_generator
@@ -309,6 +310,7 @@ class _StateWalker(ProgramHasher):
         root, cls = self._entry.value, type(value)
         ignored_names = _PROCESS_ATTRIBUTES.get(get_library_name(cls.__module__), ())
         attributes = {name: attributes[name] for name in attributes if name not in ignored_names}
+        attributes = omit_added_options(cls, attributes, STATE_OPTIONS)
         if (
             value is not (root.__self__ if type(root) is MethodType else root)
             or not (label := self._get_member_prefix())
