@@ -65,18 +65,27 @@ def write_files(directory, **texts):
 
 
 def test_new_and_changed_files_are_committed_by_the_same_instance(cluster, watch, inbox, table):
-    job = watch(pipeline := build_pipeline(hr.read_files(inbox), table))
+    class Model(Splitter):
+        def __call__(self, row):
+            return row | {"model": self.instance}
+
+    # A flat_map may remember an input's rows, so a new version gets a new process. A model stays.
+    rows = hr.read_files(inbox).fetch().flat_map(Splitter).map(Model, max_concurrency=1)
+    job = watch(pipeline := rows.write_delta(table, volatile_columns=["instance", "model"]))
     wait_for_message(job, "no file matches")
     assert cluster.client.get_cluster_status().desired_workers["cpu"] == 0
 
     write_files(inbox, a="one two", b="three")
     wait_for_texts(job, table, {"a": "one two", "b": "three"})
-    write_files(inbox, a="four", c="five six")
+    write_files(inbox, c="five six")
+    wait_for_texts(job, table, {"a": "one two", "b": "three", "c": "five six"})
+    assert len(set(read_columns(table, ["instance"]))) == 1
+    write_files(inbox, a="four")
     wait_for_texts(job, table, {"a": "four", "b": "three", "c": "five six"})
     write_files(inbox, a="seven eight nine", b="")
     wait_for_texts(job, table, expected_texts := {"a": "seven eight nine", "c": "five six"})
 
-    assert len(set(read_columns(table, ["instance"]))) == 1
+    assert len(set(read_columns(table, ["model"]))) == 1
     assert job.cancel().state == "cancelled"
     assert cluster.client.submit(pipeline).wait().skipped_count == 3
     assert read_texts(table) == expected_texts
