@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
+from headrace.coordinator.history import MAX_EVENTS_PER_KIND
 from headrace.protocol.messages import control
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness, start_cluster
@@ -197,4 +198,28 @@ def test_input_waits_for_the_restart_of_a_larger_worker_with_a_fault():
     cluster.advance_time(RETURN_TIMEOUT_S - 10, step_s=5)
     assert cluster.table.errors == {}
     cluster.advance_time(20, step_s=5)
+    assert list(cluster.table.errors) == [0]
+
+
+@pytest.mark.parametrize("is_excluded", [True, False])
+def test_restarted_coordinator_waits_for_an_excluded_worker_or_one_of_many_lost(is_excluded):
+    cluster = start_cluster(1, ["small"])
+    cluster.connect_worker("large", memory_bytes=4000)
+    if is_excluded:
+        cluster.send_message("large", control.ReportFault(RUN_ID, "weights.bin is missing"))
+    cluster.disconnect_worker("large")
+    for index in range(0 if is_excluded else MAX_EVENTS_PER_KIND):
+        cluster.connect_worker(f"small-{index}")
+        cluster.disconnect_worker(f"small-{index}")
+    history = cluster.machine.get_history(RUN_ID)
+    cluster.records = {key: replace(item, history=history) for key, item in cluster.records.items()}
+    cluster.restart_coordinator()
+    cluster.connect_worker("small", RUN_ID)
+    cluster.advance_time(20, step_s=1)
+    assert cluster.request_lease("small", 1) == [0]
+    cluster.report_failure("small", 0, kind="oversized")
+
+    cluster.advance_time(RETURN_TIMEOUT_S - 30, step_s=1)
+    assert cluster.table.errors == {}
+    cluster.advance_time(20, step_s=1)
     assert list(cluster.table.errors) == [0]

@@ -23,6 +23,12 @@ MAX_EVENTS_PER_KIND = 100
 MAX_DEPARTED_WORKER_COUNT = 1000
 MAX_EVENT_TEXT_LENGTH = 1000
 
+_DEPARTURE_KINDS: dict[WorkerLifecycle, EventKind] = {
+    "lost": "worker_lost",
+    "drained": "worker_drained",
+    "excluded": "worker_excluded",
+}
+
 
 @dataclass(slots=True)
 class _Incident:
@@ -182,18 +188,21 @@ class EventHistory:
         return worker_id in self._workers and self._workers[worker_id].state == "moved"
 
     def list_expected_workers(self) -> list[tuple[WorkerRecord, float]]:
-        """Return each active, lost or drained worker, with the seconds since it left."""
+        """Return each active, lost, drained or excluded worker, with the seconds since it left."""
         departure_times_s = dict.fromkeys(self.list_active_workers(), time_s := self._get_time_s())
-        for event in (
-            *self._events.get("worker_lost", ()),
-            *self._events.get("worker_drained", ()),
-        ):
-            previous_s = departure_times_s.get(event.worker_id, -math.inf)
-            departure_times_s[event.worker_id] = max(previous_s, event.time_s)
+        # By state: a worker whose event was displaced has left before this time.
+        earliest_times_s: dict[WorkerLifecycle, float] = {}
+        for state, kind in _DEPARTURE_KINDS.items():
+            if len(events := self._events.get(kind, deque())) == MAX_EVENTS_PER_KIND:
+                earliest_times_s[state] = events[0].time_s
+            for event in events:
+                previous_s = departure_times_s.get(event.worker_id, -math.inf)
+                departure_times_s[event.worker_id] = max(previous_s, event.time_s)
         return [
-            (record, max(0.0, time_s - departure_times_s[worker_id]))
-            for worker_id, record in self._workers.items()
-            if worker_id in departure_times_s
+            (record, max(0.0, time_s - departure_s))
+            for key, record in self._workers.items()
+            if (departure_s := departure_times_s.get(key, earliest_times_s.get(record.state)))
+            is not None
         ]
 
     def set_worker_state(self, worker_id: str, state: WorkerLifecycle) -> None:

@@ -632,6 +632,7 @@ class Run:
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
         self._canaries.remove_worker(worker_id, time_s)
+        self._escalation.suspects.remove_worker(worker_id)
 
     def _admit_worker(self, worker_id: str, admission: control.Admission) -> None:
         self._outbox.send_message(worker_id, control.AdmitWorker(self.run_id, admission))

@@ -27,7 +27,6 @@ _MAX_GROUP_COUNT, _MAX_SEARCHED_COUNT = 256, 4096
 
 
 class _Group(NamedTuple):
-    worker_id: str
     positions: BitMap
     handle_results: ResultHandler
 
@@ -72,7 +71,8 @@ class CanaryLeases:
     def __init__(self, scheduler: Scheduler, earlier_outputs: list[BitMap]) -> None:
         self.tables = list(itertools.starmap(TableCanaries, enumerate(earlier_outputs)))
         self._scheduler = scheduler
-        self._groups: dict[int, _Group] = {}
+        # By worker id and group id.
+        self._groups: dict[str, dict[int, _Group]] = {}
         self._group_ids = itertools.count()
 
     def select_table(self, table_mask: int) -> TableCanaries:
@@ -91,23 +91,20 @@ class CanaryLeases:
     ) -> None:
         """Run the inputs at `positions` on the worker, and call `handle_results` exactly once."""
         group_id = next(self._group_ids)
-        self._groups[group_id] = _Group(worker_id, positions, handle_results)
+        self._groups.setdefault(worker_id, {})[group_id] = _Group(positions, handle_results)
         self._scheduler.grant_canaries(worker_id, group_id, positions, table_mask, role, options)
 
     def list_running_positions(self) -> BitMap:
-        return BitMap().union(*(group.positions for group in self._groups.values()))
+        groups = (group for groups in self._groups.values() for group in groups.values())
+        return BitMap().union(*(group.positions for group in groups))
 
     def handle_report(self, worker_id: str, report: ReportCanaries, time_s: float) -> None:
-        group = self._groups.get(report.group_id)
-        if group and group.worker_id == worker_id:
-            del self._groups[report.group_id]
+        if group := self._groups.get(worker_id, {}).pop(report.group_id, None):
             group.handle_results(report.results, time_s)
 
     def remove_worker(self, worker_id: str, time_s: float) -> None:
-        for group_id, group in list(self._groups.items()):
-            if group.worker_id == worker_id:
-                del self._groups[group_id]
-                group.handle_results(dict.fromkeys(group.positions, "lost"), time_s)
+        for group in self._groups.pop(worker_id, {}).values():
+            group.handle_results(dict.fromkeys(group.positions, "lost"), time_s)
 
 
 class CanarySearch:

@@ -37,12 +37,12 @@ _SHARE_MOVE_COUNT = 32
 
 class Escalation:
     def __init__(self, context: PolicyContext) -> None:
-        self.deaths = DeathLog(context)
-        self.suspects = SuspectLeases(context, self.deaths)
         self._context = context
         # The inputs that have exceeded a budget, and the stages in which any has.
         self._oversized = BitMap()
         self._oversized_indexes: set[int] = set()
+        self.deaths = DeathLog(context, self._oversized)
+        self.suspects = SuspectLeases(context, self.deaths)
         # Those that no worker can take now, by the stage index and budget of their latest failure.
         self._deferred: dict[tuple[int, int], BitMap] = {}
 
@@ -164,7 +164,7 @@ class Escalation:
     def handle_tick(self, time_s: float) -> None:
         context, hosts, leases = self._context, self._context.hosts, self._context.leases
         self.deaths.handle_tick(time_s)
-        self.suspects.update_suspects()
+        self.suspects.handle_tick()
         # The largest workers may be crashing in a loop, so a few inputs move no share at once.
         needs_shares = len(self._oversized) >= _SHARE_MOVE_COUNT or (
             self._oversized and not leases.available and leases.leased <= self._oversized
@@ -200,6 +200,7 @@ class Escalation:
     def forget_positions(self, positions: BitMap) -> None:
         for subset in (self._oversized, self.suspects.killed, *self._deferred.values()):
             subset -= positions
+        self.deaths.forget_shared_losses(positions)
 
 
 def _needs_own_batch(stage: StageEvidence, record: FailureRecord) -> bool:

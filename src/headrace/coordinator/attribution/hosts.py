@@ -1,8 +1,10 @@
 """The workers to which the failure policy can route an attempt, now or once they have returned."""
 
 import math
-from collections.abc import Callable
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
 from itertools import islice, takewhile
+from typing import NamedTuple
 
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
@@ -18,27 +20,54 @@ _MAX_AVOIDED_COUNT = 4
 _LARGER_HOST_COUNT = 8
 
 
+class _Departure(NamedTuple):
+    worker: WorkerSpec | WorkerRecord
+    time_s: float
+
+    def has_expired(self, time_s: float) -> bool:
+        return time_s >= self.time_s + RETURN_TIMEOUT_S
+
+
 class ExpectedWorkers:
     """Workers that have left within `RETURN_TIMEOUT_S`. A `WorkerRecord` may run any stage."""
 
     def __init__(self) -> None:
-        self._departures: dict[str, tuple[WorkerSpec | WorkerRecord, float]] = {}
+        self._departures: OrderedDict[str, _Departure] = OrderedDict()
+        # By the name of each stage that `find_budget` has been asked about: its largest worker.
+        self._largest: dict[str, tuple[StageSpec, _Departure | None]] = {}
 
     def add_worker(self, worker: WorkerSpec | WorkerRecord, departure_s: float) -> None:
-        self._departures[worker.worker_id] = (worker, departure_s)
+        self.remove_worker(worker.worker_id)
+        added = self._departures[worker.worker_id] = _Departure(worker, departure_s)
+        while (oldest := next(iter(self._departures.values()))).has_expired(departure_s):
+            self.remove_worker(oldest.worker.worker_id)
+        for stage, largest in self._largest.values():
+            self._largest[stage.name] = stage, _select_largest(stage, [largest, added])
 
     def remove_worker(self, worker_id: str) -> None:
-        self._departures.pop(worker_id, None)
+        if removed := self._departures.pop(worker_id, None):
+            self._largest = {k: item for k, item in self._largest.items() if item[1] is not removed}
 
     def find_budget(self, stage: StageSpec, time_s: float) -> int:
         """Return the largest budget of those that can run `stage`, or 0."""
-        budget_bytes = 0
-        for worker, departure_s in list(self._departures.values()):
-            if time_s >= departure_s + RETURN_TIMEOUT_S:
-                self.remove_worker(worker.worker_id)
-            elif isinstance(worker, WorkerRecord) or worker.can_run(stage):
-                budget_bytes = max(budget_bytes, worker.memory_bytes)
-        return budget_bytes
+        largest = self._largest.get(stage.name, (stage, None))[1]
+        if stage.name not in self._largest or (largest and largest.has_expired(time_s)):
+            departures = (
+                item for item in self._departures.values() if not item.has_expired(time_s)
+            )
+            largest = _select_largest(stage, departures)
+            self._largest[stage.name] = stage, largest
+        return largest.worker.memory_bytes if largest else 0
+
+
+def _select_largest(stage: StageSpec, departures: Iterable[_Departure | None]) -> _Departure | None:
+    """Among equal budgets, return the worker that is expected for longest."""
+    candidates = (
+        item
+        for item in departures
+        if item and (isinstance(item.worker, WorkerRecord) or item.worker.can_run(stage))
+    )
+    return max(candidates, key=lambda item: (item.worker.memory_bytes, item.time_s), default=None)
 
 
 class StageHosts:

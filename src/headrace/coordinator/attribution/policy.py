@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.escalation import Escalation
-from headrace.coordinator.attribution.records import Death, FailureRecord, PolicyContext
+from headrace.coordinator.attribution.losses import Death
+from headrace.coordinator.attribution.records import FailureRecord, PolicyContext
 from headrace.coordinator.attribution.rounds import StageRounds
 from headrace.protocol.messages.control import AttemptOptions, AttemptRole, CanaryResult, Heartbeat
 from headrace.protocol.messages.failure import FailedInput, Failure
@@ -133,11 +134,10 @@ class FailurePolicy:
         """Take inputs that run for other tables from now on. A suspect goes on running alone."""
         context, deaths = self._context, self.escalation.deaths
         suspects = positions & (deaths.isolated | deaths.delayed)
-        records = [context.records[position] for position in suspects]
         deaths.discount_losses(positions - suspects)
         self._forget_failures(positions)
-        for position, record in zip(suspects, records, strict=True):
-            deaths.restart_isolation(position, record)
+        for position in suspects:
+            deaths.restart_isolation(position)
         self.escalation.suspects.update_suspects()
         context.leases.requeue_positions(context.leases.select_unleased(positions))
 

@@ -1,4 +1,4 @@
-"""The one record of each input that has failed, or that was lost more than once."""
+"""The one record of each input that has failed, or that must run alone."""
 
 import math
 from collections.abc import Callable
@@ -27,34 +27,6 @@ _WORKER_LOST = Failure(
     error_type="WorkerLost",
     message="at least 2 workers were lost while running only this input",
 )
-
-
-@dataclass(slots=True, eq=False)
-class Death:
-    """The attempts that ended with one worker, or with the links to it."""
-
-    worker_id: str
-    time_s: float
-    # None while the worker is connected. Then only links were lost, which is no input's fault.
-    confirmation_s: float | None = None
-    # The size of the cluster without the worker. None if an earlier coordinator saw the death.
-    survivor_count: int | None = None
-    # The inputs that may have caused it, and those of them that had no other holder.
-    positions: BitMap = field(default_factory=BitMap)
-    lost: BitMap = field(default_factory=BitMap)
-
-
-class Loss(NamedTuple):
-    death: Death
-    # The attempt was exposed to deaths from this time on.
-    start_s: float
-    # The number of inputs that were lost with it, and not for the first time.
-    group_size: int = 1
-    is_isolated: bool = False
-
-    @property
-    def duration_s(self) -> float:
-        return max(self.death.time_s - self.start_s, 0.0)
 
 
 class CountedFailure(NamedTuple):
@@ -93,22 +65,14 @@ class FailureRecord(Struct, gc=False):
     # The attempts that named a larger worker, and failed on a smaller one.
     misrouted_count: int = 0
     kill_count: int = 0
-    losses: tuple[Loss, ...] = ()
-    # Whether another suspect has since been lost in isolation, and may have caused `losses`.
-    has_shared_losses: bool = False
     # It has run alone on a worker that may crash whatever it runs, and so needs one more loss.
     has_used_new_worker: bool = False
-    # When it was last leased as a suspect, and how often it has run in isolation.
-    lease_s: float = -math.inf
+    # How often it has run in isolation.
     isolation_count: int = 0
     has_failed_in_isolation: bool = False
 
     def list_counted(self, stage_name: str) -> list[CountedFailure]:
         return [item for item in self.counted if item.failure.stage == stage_name]
-
-    def list_losses(self) -> list[Loss]:
-        """Return the losses whose worker has died and not returned."""
-        return [loss for loss in self.losses if loss.death.confirmation_s is not None]
 
     def split_running_rows(self, failure: Failure) -> bool:
         """Separate the rows that were running at a crash. Return True if that replaces counting it.

@@ -1,6 +1,7 @@
 """Tells a worker that cannot deliver its output from an outage of the store."""
 
 from collections import defaultdict
+from functools import partial
 
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.protocol.messages.control import Heartbeat
@@ -37,19 +38,24 @@ class DeliveryMonitor:
             self._delay_times_s[worker_id] = time_s
         if not (heartbeat.undelivered_s and worker_id in self._membership.workers):
             return None
-        late_ids = _select_recent(self._delay_times_s, time_s - _DELAY_EVIDENCE_S) | {worker_id}
-        membership, start_s = self._membership, time_s - _UPLOAD_EVIDENCE_S
-        if any(
-            len(_select_recent(self._upload_times_s[index], start_s) - late_ids) < len(late_ids)
-            for index in iterate_tables(membership.table_mask or membership.tree.table_mask)
-        ) or any(
-            membership.workers_by_stage[i].keys() <= late_ids for i in membership.needed_indexes
-        ):
+        is_faulty = partial(self._is_faulty, worker_id, time_s)
+        # In an outage all workers are late, so one negative result stands for the others of a tick.
+        if not (self._membership.scan_workers("delivery", is_faulty) and is_faulty()):
             return None
         resource = "its disk" if heartbeat.awaits_disk else "its connection to the output store"
         return (
             f"its writer has waited {heartbeat.undelivered_s:.0f} s for {resource}, while other "
             "workers deliver their output"
+        )
+
+    def _is_faulty(self, worker_id: str, time_s: float) -> bool:
+        late_ids = _select_recent(self._delay_times_s, time_s - _DELAY_EVIDENCE_S) | {worker_id}
+        membership, start_s = self._membership, time_s - _UPLOAD_EVIDENCE_S
+        return all(
+            len(_select_recent(self._upload_times_s[index], start_s) - late_ids) >= len(late_ids)
+            for index in iterate_tables(membership.table_mask or membership.tree.table_mask)
+        ) and not any(
+            membership.workers_by_stage[i].keys() <= late_ids for i in membership.needed_indexes
         )
 
 

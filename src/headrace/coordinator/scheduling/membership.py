@@ -1,7 +1,15 @@
 """The workers that take new work in a run, indexed by the stages that they can run."""
 
+from collections.abc import Callable, Hashable
+from typing import Any, TypeVar, cast
+
 from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.protocol.stage_tree import StageTree
+
+# In a larger cluster, a result that depends on all workers is not updated after each message.
+IMMEDIATE_UPDATE_WORKER_COUNT = 32
+
+T = TypeVar("T")
 
 
 class Membership:
@@ -21,6 +29,7 @@ class Membership:
         # Those that run only replays, because they have yet to match the table's rows.
         self.candidate_ids: set[str] = set()
         self._sorted_by_budget: dict[int, list[WorkerSpec]] = {}
+        self._scan_results: dict[Hashable, Any] = {}
 
     @property
     def needed_stages(self) -> list[StageSpec]:
@@ -41,6 +50,17 @@ class Membership:
         for workers in (self.workers, *self.workers_by_stage):
             workers.pop(worker_id, None)
         self._sorted_by_budget.clear()
+
+    def scan_workers(self, cache_key: Hashable, scan: Callable[[], T]) -> T:
+        """Return the result of `scan`. A large cluster reuses it until `clear_scan_results`."""
+        if len(self.workers) <= IMMEDIATE_UPDATE_WORKER_COUNT:
+            return scan()
+        if cache_key not in self._scan_results:
+            self._scan_results[cache_key] = scan()
+        return cast(T, self._scan_results[cache_key])
+
+    def clear_scan_results(self) -> None:
+        self._scan_results.clear()
 
     def can_hold_leases(self, worker_id: str) -> bool:
         return worker_id in self.workers_by_stage[0]

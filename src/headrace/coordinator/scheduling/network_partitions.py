@@ -22,6 +22,8 @@ _REPORT_TIMEOUT_S = 60.0
 AVOIDANCE_S = 120.0
 # Jobs other than the first exchange each worker this rarely, or all would pass on an isolated one.
 _EXCHANGE_INTERVAL_S = 900.0
+# It exceeds that interval, and the longest exclusion.
+_DEPARTURE_TIMEOUT_S = 2 * _EXCHANGE_INTERVAL_S
 _MAX_SEARCH_STEP_COUNT = 10_000
 # Stands for the workers of other jobs, which are assumed to be reachable.
 _SPARE_ID = ""
@@ -58,24 +60,19 @@ class NetworkPartitionMonitor:
         self._failure_times_s: dict[tuple[str, str], float] = {}
         # By pair of worker ids: the times of the first and last report of blocked rows.
         self._blocked_times_s: dict[tuple[str, str], tuple[float, float]] = {}
+        self._next_cleanup_s = -math.inf
 
     def check_stall(self, worker_id: str, is_reported: bool, time_s: float) -> bool:
         """Return whether the worker's writer is stalled. It reports that only while it has rows."""
-
-        def is_stalled(key: str) -> bool:
-            return time_s < self._stall_expiries_s.get(key, -math.inf)
-
         if is_reported:
             self._stall_expiries_s[worker_id] = time_s + AVOIDANCE_S
-        elif not is_stalled(worker_id):
+        elif not self._is_stalled(worker_id, time_s):
             return False
-        hosts, scheduler = self._membership.workers_by_stage, self._scheduler
-        lacks_writer = all(map(is_stalled, hosts[-1]))
-        lacks_holder = worker_id in hosts[0] and all(
-            is_stalled(key) or scheduler.is_suspended(key, "partition") for key in hosts[0]
-        )
+        hosts, scan_workers = self._membership.workers_by_stage, self._membership.scan_workers
+        lacks_writer, lacks_holder = scan_workers("stalls", lambda: self._find_stalls(time_s))
+        lacks_holder &= worker_id in hosts[0]
         if is_reported and lacks_holder and not lacks_writer:
-            self._pairing.redirect_stalled_holders(set(filter(is_stalled, hosts[0])))
+            scan_workers("redirection", lambda: self._redirect_stalled_holders(time_s))
         return is_reported or not (lacks_holder or (lacks_writer and worker_id in hosts[-1]))
 
     def record_upload(self, worker_id: str) -> None:
@@ -85,6 +82,9 @@ class NetworkPartitionMonitor:
             del self._exchange_expiries_s[member_id]
 
     def handle_tick(self, time_s: float) -> None:
+        if time_s >= self._next_cleanup_s:
+            self._next_cleanup_s = time_s + _REPORT_TIMEOUT_S
+            self._forget_departed_workers(time_s)
         for worker_id, expiry_s in list(self._suspension_expiries_s.items()):
             if time_s >= expiry_s or self._substitute_ids[worker_id] - self._list_host_ids():
                 del self._suspension_expiries_s[worker_id], self._substitute_ids[worker_id]
@@ -117,6 +117,29 @@ class NetworkPartitionMonitor:
                     self._pairing.unreachable_writer_ids.add(peer_id)
                 self._end_futile_suspensions(time_s)
         return None
+
+    def _is_stalled(self, worker_id: str, time_s: float) -> bool:
+        return time_s < self._stall_expiries_s.get(worker_id, -math.inf)
+
+    def _find_stalls(self, time_s: float) -> tuple[bool, bool]:
+        """Return whether all writers are stalled, and whether no lease holder is usable."""
+        hosts, scheduler = self._membership.workers_by_stage, self._scheduler
+        return all(self._is_stalled(key, time_s) for key in hosts[-1]), all(
+            self._is_stalled(key, time_s) or scheduler.is_suspended(key, "partition")
+            for key in hosts[0]
+        )
+
+    def _redirect_stalled_holders(self, time_s: float) -> None:
+        holders = self._membership.workers_by_stage[0]
+        self._pairing.redirect_stalled_holders({k for k in holders if self._is_stalled(k, time_s)})
+
+    def _forget_departed_workers(self, time_s: float) -> None:
+        """Remove the reports about workers that were neither dialed nor members for a long time."""
+        workers, start_s = self._membership.workers, time_s - _DEPARTURE_TIMEOUT_S
+        for pair, failure_s in list(self._failure_times_s.items()):
+            if failure_s < start_s and not all(key in workers for key in pair):
+                del self._failure_times_s[pair]
+                self._blocked_times_s.pop(pair, None)
 
     def _end_futile_suspensions(self, time_s: float) -> None:
         """If no route remains, the partitions of the suspended workers may have ended."""

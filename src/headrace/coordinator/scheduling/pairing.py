@@ -6,6 +6,8 @@ from collections import Counter, deque
 from collections.abc import Collection
 from itertools import chain, filterfalse
 
+from msgspec.structs import replace
+
 from headrace.coordinator.commands import Outbox
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.intervals import (
@@ -13,7 +15,7 @@ from headrace.coordinator.scheduling.intervals import (
     compute_min_bundle_age,
 )
 from headrace.coordinator.scheduling.loss_rate import LossRate
-from headrace.coordinator.scheduling.membership import Membership
+from headrace.coordinator.scheduling.membership import IMMEDIATE_UPDATE_WORKER_COUNT, Membership
 from headrace.coordinator.scheduling.routes import Routes, fill_routes, trim_routes
 from headrace.protocol.messages.control import AssignPeers, Heartbeat, Peer
 from headrace.protocol.messages.parts import PART_S
@@ -29,7 +31,6 @@ UNREACHABLE_TIMEOUT_S = 30.0
 DYNAMIC_PAIR_TIMEOUT_S = 5.0
 # An update visits every worker. A larger cluster waits in proportion to its size between updates,
 # so they take a constant share of the CPU however many workers join or leave.
-IMMEDIATE_UPDATE_WORKER_COUNT = 32
 UPDATE_DELAY_PER_WORKER_S = 0.0005
 # After fewer recent crashes, few spare executors would be used.
 _MIN_CRASH_COUNT, _MIN_CRASHES_PER_WORKER = 2, 0.05
@@ -120,6 +121,7 @@ class Pairing:
         delay_s = 0.0 if self._are_routes_stale else interval_s / 2
         if worker_count > IMMEDIATE_UPDATE_WORKER_COUNT:
             delay_s += worker_count * UPDATE_DELAY_PER_WORKER_S
+            self._isolate_workers(isolating_ids)
         has_changed = is_ending != self._is_ending or isolating_ids != self._isolating_ids
         if not has_changed and time_s < self._last_update_s + delay_s:
             return
@@ -133,9 +135,8 @@ class Pairing:
             self._update_writers()
         peer_ids = self._list_static_peers()
         self._add_dynamic_peers(peer_ids, time_s)
-        for worker_id in isolating_ids:  # An input that kills workers gets as few as it needs.
-            routes = self._routes.values()
-            peer_ids[worker_id] = {key for ids in routes for key in ids.get(worker_id, [])[:1]}
+        for worker_id in isolating_ids:
+            peer_ids[worker_id] = self._list_required_peers(worker_id)
         peers = {key: Peer(key, spec.address) for key, spec in self._membership.workers.items()}
         writer_count = len(self._membership.workers_by_stage[-1])
         age_s = compute_min_bundle_age(writer_count, is_ending=is_ending)
@@ -169,6 +170,20 @@ class Pairing:
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment
                 self._outbox.send_message(worker_id, assignment)
+
+    def _isolate_workers(self, isolating_ids: set[str]) -> None:
+        """Visit only the added workers. The removed ones get their peers with the next update."""
+        for worker_id in sorted(isolating_ids - self._isolating_ids):
+            if previous := self._sent.get(worker_id):
+                peer_ids = self._list_required_peers(worker_id)
+                peers = [peer for peer in previous.peers if peer.worker_id in peer_ids]
+                self._sent[worker_id] = replace(previous, peers=peers)
+                self._outbox.send_message(worker_id, self._sent[worker_id])
+        self._isolating_ids = isolating_ids.copy()
+
+    def _list_required_peers(self, worker_id: str) -> set[str]:
+        """An input that kills workers gets as few as it needs."""
+        return {key for ids in self._routes.values() for key in ids.get(worker_id, [])[:1]}
 
     def _find_crashing_indexes(self) -> frozenset[int]:
         counts = Counter[int]()

@@ -73,6 +73,8 @@ class Scheduler:
         self._recovering = BitMap()
         # How many losses have added to `_lost`.
         self._loss_count = 0
+        # The workers that have left since the latest tick.
+        self._removed_ids: set[str] = set()
         self._waiting_positions: dict[str, BitMap] = {}
         self.isolating_ids: set[str] = set()
         self.max_lease_count = MAX_LEASE_COUNT
@@ -113,6 +115,7 @@ class Scheduler:
     def remove_worker(self, worker_id: str) -> None:
         """Give the worker no more inputs. It keeps those that it holds."""
         self._end_revocation(worker_id)
+        self._removed_ids.add(worker_id)
         self.isolating_ids.discard(worker_id)
         self._demand.remove_worker(worker_id)
         self._speculator.remove_worker(worker_id)
@@ -303,7 +306,8 @@ class Scheduler:
 
     def dispatch_leases(self, time_s: float) -> None:
         """Make every grant and revocation that is due."""
-        if self._lost:
+        # After several losses, more closed connections may be queued. A tick follows all of them.
+        if self._lost and len(self._removed_ids) <= 1:
             self._expedite_lost_inputs()
         self._serve_requests()
         if not self._leases.available:
@@ -315,6 +319,8 @@ class Scheduler:
             self._ending_start_s = math.inf
 
     def handle_tick(self, time_s: float) -> None:
+        self._membership.clear_scan_results()
+        self._removed_ids.clear()
         self._speculator.advance_clock(time_s)
         bundle_age_s = compute_min_bundle_age(len(self._membership.workers), is_ending=True)
         start_s = self._ending_start_s + bundle_age_s + SPECULATION_DELAY_S
@@ -352,8 +358,11 @@ class Scheduler:
         worker_ids = list(filterfalse(self._speculator.is_silent, candidates))
         # Workers often fail together, and a second loss would make these inputs suspects.
         worker_ids = list(filterfalse(self._speculator.is_overdue, worker_ids)) or worker_ids
-        for index, worker_id in enumerate(worker_ids[: len(positions)]):
-            share = positions[index :: len(worker_ids)][: self.max_lease_count]
+        # Interleaved shares would each touch all blocks of the manifest and of the lease table.
+        share_count, lost_count = min(len(worker_ids), len(positions)), len(positions)
+        for index, worker_id in enumerate(worker_ids[:share_count]):
+            start, stop = (lost_count * rank // share_count for rank in (index, index + 1))
+            share = positions[start : min(stop, start + self.max_lease_count)]
             self.retry_inputs(worker_id, share, "recovered")
 
     def _lease_copies(self) -> None:
