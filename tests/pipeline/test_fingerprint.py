@@ -609,5 +609,6 @@ def test_digests_that_tables_store_never_change():
     ]
 
     assert compute_digest(base_parts) == "e332f7144f0d70a2a6b5e08fb6a17b5d"
-    assert fingerprints[-2].pop("state of setting format") == "1"  # Added after these digests.
+    for fingerprint in fingerprints:  # A comparison ignores it unless both have it.
+        fingerprint.pop("state of setting format", None)
     assert compute_digest(fingerprints) == "e096227948911da703f2f241d4f777c7"
