@@ -11,6 +11,7 @@ from headrace.protocol.messages import control
 from headrace.protocol.messages.observation import (
     GATE_CONSTRUCTION,
     MAX_INPUT_FILE_COUNT,
+    RETRACTED_VALUE,
     FileDigest,
     Observation,
 )
@@ -215,6 +216,39 @@ def test_sidecar_that_changes_in_a_watching_job_keeps_its_narrowed_readers():
     electorate.report("a", build_file("newer", readers=[2]))
 
     assert list(electorate.faults) == ["a"]
+
+
+@pytest.mark.parametrize(("position", "expected_value"), [(4, "old"), (5, "new")])
+def test_sidecar_changes_in_a_watching_job_only_with_a_new_position(position, expected_value):
+    electorate = Electorate("a", watch_s=1)
+    for old_position in (3, 4):
+        electorate.report("a", replace(build_file("old", readers=[1]), position=old_position))
+
+    electorate.report("a", replace(build_file("new", readers=[1]), position=position))
+
+    assert [item.value for item in electorate.accepted] == [expected_value]
+    assert bool(electorate.faults) == (expected_value == "old")
+
+
+def test_file_that_no_input_names_cannot_change_with_its_only_reader():
+    electorate = Electorate("a", [build_file("old", readers=[1])])
+
+    electorate.report("a", replace(build_file("new", readers=[1]), is_unnamed=True))
+
+    assert "another pipeline" in electorate.agreement.fault
+
+
+def test_own_file_is_recorded_without_a_vote_until_workers_differ_in_it():
+    electorate = Electorate("abc")
+    first, second = (replace(build_file(v), kind="own", is_own=True) for v in ("first", "second"))
+
+    electorate.report("a", first)
+    assert [(item.kind, item.value) for item in electorate.accepted] == [("file", "first")]
+    electorate.report("b", second)
+    electorate.report("c", first)
+
+    assert [item.value for item in electorate.accepted] == [RETRACTED_VALUE]
+    assert not electorate.faults
 
 
 @pytest.mark.parametrize("is_decided", [False, True])

@@ -100,7 +100,6 @@ def test_new_weights_are_refused_for_the_input_that_loaded_them(run_job, weights
     assert_new_weights_are_refused(run_job, add_stage, {key: "edited"} | NEW_CAPTIONS, weights_path)
 
 
-@pytest.mark.xfail(strict=False, reason="a second executor only sometimes opens the model")
 @pytest.mark.parametrize(
     ("kind", "captions"),
     [("sidecars", ["empty"] * 20 + ["text"] * 2), ("async", ["text"] * 2)],
@@ -118,7 +117,6 @@ def test_new_weights_are_refused_if_only_one_executor_has_loaded_them(
     assert_new_weights_are_refused(run_job, add_stage, changed_captions, weights_path)
 
 
-@pytest.mark.xfail(strict=False, reason="the table's record of single inputs' files is full")
 def test_new_weights_are_refused_if_one_executor_has_loaded_them_after_many_sidecars(
     run_job, tmp_path, weights_path
 ):

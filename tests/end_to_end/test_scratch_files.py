@@ -164,7 +164,6 @@ def test_replaced_file_is_observed_if_a_stage_would_create_it(cluster, tmp_path,
     check_replaced_file(cluster, tmp_path, read_word)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the open counts as that of a log")
 def test_replaced_file_is_observed_if_a_stage_reads_it_in_append_mode(cluster, tmp_path):
     def read_word(path):
         with path.open("a+") as file:
@@ -174,7 +173,6 @@ def test_replaced_file_is_observed_if_a_stage_reads_it_in_append_mode(cluster, t
     check_replaced_file(cluster, tmp_path, read_word)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stage has created the file")
 def test_replaced_file_is_observed_if_a_stage_has_created_it_empty(cluster, tmp_path):
     def open_for_update(path):
         os.close(os.open(path, os.O_RDWR | os.O_CREAT))

@@ -8,6 +8,7 @@ import math
 import os
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from operator import countOf
 
 from msgspec.structs import replace
 
@@ -31,11 +32,13 @@ from headrace.protocol.messages.control import (
 from headrace.protocol.messages.job import JobSpec, WorkerSpec
 from headrace.protocol.messages.observation import (
     GATE_CONSTRUCTION,
+    MISSING_VALUE,
     PYTHON_CONSTRUCTION,
+    RETRACTED_VALUE,
     Observation,
     ObservationKey,
     find_changed_file,
-    get_file_limit,
+    get_file_quota,
 )
 from headrace.table.commit.pipelines import build_file_refusal, describe_volatile_remedy
 
@@ -183,6 +186,8 @@ class Agreement:
             if observation.kind == "volatile":
                 for record in self._records:
                     record.add_volatile_file(observation)
+            elif observation.kind == "own":
+                self._add_own_file(replace(observation, kind="file"))
             else:
                 self._propose_changed_input_file(observation)
                 self._add_vote(worker_id, observation)
@@ -250,8 +255,36 @@ class Agreement:
             self._ballots[observation.key].add_vote(worker_id, observation)
         elif not accepted.agrees_with(observation):
             self._worker_faults.setdefault(worker_id, self._describe_fault(observation, accepted))
-        elif (narrowed := _narrow_readers(accepted, observation)) != accepted:
-            self._accept(narrowed)
+        else:
+            narrowed = _narrow_readers(accepted, observation)
+            if observation.position is not None and observation.readers is not None:
+                narrowed = replace(narrowed, position=observation.position)
+            if narrowed != accepted:
+                self._accept(narrowed)
+
+    def _add_own_file(self, observation: Observation) -> None:
+        """Record a file that a stage has written, without a vote, since each worker has its own.
+
+        It is retracted if the job has another version of it too.
+        """
+        accepted = self._accepted.get(key := observation.key)
+        if known := accepted or self._recorded.get(key):
+            if not known.is_retractable or (accepted and accepted.value == RETRACTED_VALUE):
+                return
+            if known.value == observation.value:
+                observation = _narrow_readers(observation, known)
+            elif accepted:
+                observation = replace(observation, value=RETRACTED_VALUE)
+        else:
+            quota = get_file_quota(observation)
+            quotas = map(get_file_quota, (self._recorded | self._accepted).values())
+            if countOf(quotas, quota) >= quota.limit:
+                return
+        # Another worker's ballot is about a file that is older than the job, and takes precedence.
+        if key in self._ballots and not self._ballots[key].proposal.is_retractable:
+            return
+        if observation != accepted:
+            self._set_accepted(observation)
 
     def _propose_changed_input_file(self, observation: Observation) -> None:
         """With `watch_s`, a file that only one input reads may change with it during the job.
@@ -261,6 +294,8 @@ class Agreement:
         accepted = self._accepted.get(observation.key)
         if not (self._spec.watch_s and accepted and accepted.kind == "file"):
             return
+        if observation.position is not None and observation.position == accepted.position:
+            return  # This version of the input has read the accepted value.
         if not (accepted.agrees_with(observation) or self._is_binding(accepted, observation)):
             proposal = _narrow_readers(observation, accepted)
             self._ballots.setdefault(observation.key, self._build_ballot(proposal))
@@ -291,19 +326,19 @@ class Agreement:
         if not new_ballots:
             return []
         known = self._recorded | self._accepted
-        known_counts = Counter(map(_get_quota, known.values()))
+        known_counts = Counter(map(get_file_quota, known.values()))
         open_counts = Counter(
-            _get_quota(ballot.proposal)
+            get_file_quota(ballot.proposal)
             for key, ballot in self._ballots.items()
             if ballot.deadline_s is not None and key not in known
         )
         opened = []
         for ballot in new_ballots:
-            proposal, quota = ballot.proposal, _get_quota(ballot.proposal)
+            proposal, quota = ballot.proposal, get_file_quota(ballot.proposal)
             if proposal.kind == "file" and proposal.key not in known:
-                if known_counts[quota] >= get_file_limit(proposal):
+                if known_counts[quota] >= quota.limit:
                     del self._ballots[proposal.key]  # Its workers count the same, and proceed.
-                if known_counts[quota] + open_counts[quota] >= get_file_limit(proposal):
+                if known_counts[quota] + open_counts[quota] >= quota.limit:
                     continue
                 open_counts[quota] += 1
             voter_ids = (
@@ -419,7 +454,8 @@ class Agreement:
     def _is_binding(self, recorded: Observation, observation: Observation) -> bool:
         """Return whether rows from another value than `recorded` would mix two pipelines."""
         if observation.kind == "file":  # The file of a single input may change with that input.
-            return not (recorded.readers or set()) & (observation.readers or set())
+            readers = (recorded.readers or frozenset()) & (observation.readers or frozenset())
+            return recorded.is_unnamed or observation.is_unnamed or not readers
         return observation.kind == "construction"
 
     def _accept(self, observation: Observation) -> None:
@@ -437,6 +473,9 @@ class Agreement:
         for record in self._records:
             if recorded := record.find_reference(observation):
                 observation = _narrow_readers(observation, recorded)
+        self._set_accepted(observation)
+
+    def _set_accepted(self, observation: Observation) -> None:
         if previous := self._accepted.get(observation.key):
             revision = previous.revision + (previous.value != observation.value)
             observation = replace(observation, revision=max(revision, observation.revision))
@@ -455,6 +494,8 @@ class Agreement:
         path = find_changed_file(observation.files, recorded.files) or observation.name
         if observation.kind == "construction" and path not in {f.path for f in observation.files}:
             difference = f"stage {stage_name!r} no longer reads the file {path}"
+        elif observation.value == MISSING_VALUE:
+            difference = f"stage {stage_name!r} no longer finds the file {path}"
         else:
             difference = f"stage {stage_name!r} reads the file {path}, whose content is new"
         if record.on_change == "reprocess":
@@ -525,15 +566,13 @@ def _refuses_changes(record: ObservationRecord) -> bool:
     return record.on_change not in ("keep", "reprocess")
 
 
-def _get_quota(observation: Observation) -> tuple[int, str, int]:
-    return observation.stage_index, observation.kind, get_file_limit(observation)
-
-
 def _narrow_readers(observation: Observation, other: Observation) -> Observation:
     if other.readers is None:
         return observation
     readers = other.readers if observation.readers is None else observation.readers & other.readers
-    return replace(observation, readers=readers)
+    return replace(
+        observation, readers=readers, is_unnamed=observation.is_unnamed or other.is_unnamed
+    )
 
 
 def _require_files(observation: Observation, recorded: Observation) -> Observation:
@@ -552,6 +591,8 @@ def _select_name(path: str, *observations: Observation) -> str:
 def _describe_value(observation: Observation, other: Observation) -> str:
     if observation.kind == "library":
         return observation.value
+    if observation.value == MISSING_VALUE:
+        return "no such file"
     path = find_changed_file(observation.files, other.files)
     digests = {
         file.path: f"{file.path} with SHA-256 {file.digest[:12]}" for file in observation.files

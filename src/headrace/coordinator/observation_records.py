@@ -8,7 +8,7 @@ from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.observation import (
     Observation,
     ObservationKey,
-    get_file_limit,
+    get_file_quota,
     is_volatile,
 )
 from headrace.protocol.release import get_release
@@ -69,13 +69,13 @@ class ObservationRecord:
         ):
             observation = replace(observation, volatile_path="")
             self.has_volatile_change |= self.recorded.get(observation.key) != observation
-            if not self.recorded and len(self._volatile_files) < get_file_limit(observation):
+            if not self.recorded and len(self._volatile_files) < get_file_quota(observation).limit:
                 self._volatile_files.setdefault(observation.key, observation)
 
     def list_observations(self) -> list[Observation]:
         """Return what the table must record no later than the rows that have been reported."""
         accepted = (
-            replace(item, job_id=self._get_owner_id(item), volatile_path="")
+            replace(item, job_id=self._get_owner_id(item), volatile_path="", position=None)
             for item in self.accepted.values()
         )
         return [

@@ -23,6 +23,7 @@ from headrace.executor.process.observation import (
     ImportObserver,
     exempt_imports,
     exempt_library_sources,
+    observe_missing_files,
     report_construction_opens,
     report_opens,
 )
@@ -66,6 +67,8 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     if context.config.reports_imports:
         context.imports = ImportObserver(context.config.module_directory)
         exempt_imports()
+    if any(stage.observes_files for stage in context.config.stages):
+        observe_missing_files()
     if context.config.reports_opens:
         report_opens(context.status, context.channel.send)
     open_reports = (

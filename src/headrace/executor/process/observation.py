@@ -2,11 +2,14 @@
 
 import builtins
 import contextlib
+import functools
+import genericpath
 import os
 import sys
 import tokenize
 from collections.abc import Callable, Iterator
 from importlib.machinery import SourceFileLoader
+from pathlib import Path
 from types import ModuleType
 from typing import Any, BinaryIO, Literal
 
@@ -106,6 +109,29 @@ class _SourceOpener:
         return self._open_file(file, *args, **options)
 
 
+def observe_missing_files() -> None:
+    """Make a test for a file that does not exist try to open it, so that it is observed."""
+
+    def wrap_test(test_path: Callable[..., bool]) -> Callable[..., bool]:
+        @functools.wraps(test_path)
+        def test_and_open(path: Any, *args: Any, **options: Any) -> bool:
+            if test_path(path, *args, **options):
+                return True
+            with contextlib.suppress(OSError, TypeError, ValueError):
+                if not os.access(path, os.F_OK):
+                    os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+            return False
+
+        return test_and_open
+
+    for name in ("exists", "isfile"):
+        wrapper = wrap_test(getattr(genericpath, name))
+        for module in (genericpath, os.path):
+            setattr(module, name, wrapper)
+    for name in ("exists", "is_file") if sys.version_info < (3, 14) else ():
+        setattr(Path, name, wrap_test(getattr(Path, name)))
+
+
 def _is_pinned(loader: object) -> bool:
     """Return whether `loader` imports a local module in place, with the text of the job."""
     return type(loader).__module__.startswith("headrace.")
@@ -144,13 +170,17 @@ def report_opens(
     status: StatusCell, send_message: Callable[[FileOpened], None]
 ) -> Callable[[], None]:
     """Report the opens of Python code in this process, until the returned function is called."""
-    pid, events = os.getpid(), {"open", "os.rename"}
+    pid, events = os.getpid(), {"open", "os.rename", "ctypes.dlopen"}
 
     def observe_event(event: str, arguments: tuple[Any, ...]) -> None:
         if event not in events:
             return
         if event == "open":
             path, flags = arguments[0], arguments[2]
+        elif event == "ctypes.dlopen":  # The loader searches for a name without a directory.
+            path, flags = arguments[0], os.O_RDONLY
+            if not (path and "/" in os.fsdecode(path)):
+                return
         else:
             path, flags = arguments[1], os.O_WRONLY | os.O_CREAT
         if isinstance(path, int) or os.getpid() != pid:

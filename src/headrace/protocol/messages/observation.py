@@ -3,15 +3,17 @@
 import os
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
-from typing import Literal
+from functools import partial
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
 # construction: all files that the stage's constructor has read, compared without their paths.
 # file:         one file that a call has read, compared by its path.
+# own:          a file that the job has written. It is recorded as a "file", without a vote.
 # volatile:     one file of `volatile_files`. Its size and time only inform replay.
 # library:      one top-level module that was not sent with the job.
-ObservationKind = Literal["construction", "file", "volatile", "library"]
+ObservationKind = Literal["construction", "file", "own", "volatile", "library"]
 ObservationKey = tuple[int, ObservationKind, str]
 # required: the file is older than the run, so every construction must read the same content.
 # download: it has changed during the run, and the constructor has not computed it by itself. It is
@@ -24,8 +26,12 @@ FileIds = tuple[int, ...]
 # The identifiers of a stage's constructions. The first requires only the files that Python code
 # has opened, which every worker sees. The second requires all, and only gated workers vote on it.
 PYTHON_CONSTRUCTION, GATE_CONSTRUCTION = "", "gate"
-# By stage: how many files of single inputs a table records, and how many of several inputs.
+# By stage: how many sidecars a table records, and how many files that no single input names.
 MAX_INPUT_FILE_COUNT, MAX_SHARED_FILE_COUNT = 64, 1024
+# The value of a file that a call has looked for in vain.
+MISSING_VALUE = "missing"
+# The value of a file that the job's stages have turned out to rewrite. No table records it.
+RETRACTED_VALUE = "retracted"
 
 
 class FileDigest(Struct, frozen=True, array_like=True):
@@ -52,8 +58,14 @@ class Observation(Struct, frozen=True, omit_defaults=True):
     # For a file: the checksums of the ids of the inputs that were running at each of its opens.
     # If none is left, several inputs share the file. None if the worker has not opened it.
     readers: frozenset[int] | None = None
+    # For a file: no single input names it, so it cannot change with one.
+    is_unnamed: bool = False
+    # For a file: the stages have written it, or may append to it. They may do so again.
+    is_own: bool = False
     # For a file, with `watch_s`: how often it has changed with its input during the job.
     revision: int = 0
+    # For a file that one input names: the position of that input, which is new for each version.
+    position: int | None = None
     # A source row names the file. It may be a long recording, so other workers are not asked.
     is_in_row: bool = False
     # The absolute path of a file in `StageSpec.partly_volatile_files`. A table does not store it.
@@ -65,15 +77,39 @@ class Observation(Struct, frozen=True, omit_defaults=True):
     def key(self) -> ObservationKey:
         return self.stage_index, self.kind, self.identifier
 
+    @property
+    def is_retractable(self) -> bool:
+        """Whether a write by a stage makes the file a scratch file."""
+        return self.is_own or self.value == MISSING_VALUE
+
     def agrees_with(self, other: "Observation") -> bool:
+        if RETRACTED_VALUE in (self.value, other.value):
+            return True
         has_same_files = self.files == other.files or not find_changed_file(self.files, other.files)
         return has_same_files and self.value == other.value
 
 
-def get_file_limit(observation: Observation) -> int:
-    """Return how many files of its stage, with readers or without, a table records."""
-    is_shared = observation.kind == "file" and not observation.readers
-    return MAX_SHARED_FILE_COUNT if is_shared else MAX_INPUT_FILE_COUNT
+class FileQuota(NamedTuple):
+    """A class of a stage's observations. Each has a `limit`, so that none displaces another."""
+
+    stage_index: int
+    name: str
+    limit: int
+
+
+def get_file_quota(observation: Observation) -> FileQuota:
+    quota = partial(FileQuota, observation.stage_index)
+    if observation.kind != "file":
+        return quota(observation.kind, MAX_INPUT_FILE_COUNT)
+    if not observation.readers:
+        return quota(
+            "missing" if observation.value == MISSING_VALUE else "shared", MAX_SHARED_FILE_COUNT
+        )
+    if observation.is_retractable:
+        return quota("own" if observation.is_own else "missing once", MAX_INPUT_FILE_COUNT)
+    if observation.is_unnamed:
+        return quota("unnamed", MAX_SHARED_FILE_COUNT)
+    return quota("named", MAX_INPUT_FILE_COUNT)
 
 
 def find_changed_file(first: Sequence[FileDigest], second: Sequence[FileDigest]) -> str | None:

@@ -89,6 +89,8 @@ class Transfer(_Message):
     split_options: dict[int, SplitOptions] = {}
     # For the attempts that do not run for all tables.
     table_masks: dict[int, int] = {}
+    # The `Attempt.source_row` of those that are new on the link, unless they are only written.
+    source_rows: dict[int, bytes] = {}
 
 
 class Pause(Struct, array_like=True):

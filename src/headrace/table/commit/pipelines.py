@@ -16,7 +16,7 @@ from headrace.protocol.fingerprint_components import (
     list_changed_components,
 )
 from headrace.protocol.messages.job import JobSpec, OnChange
-from headrace.protocol.messages.observation import Observation, ObservationKey
+from headrace.protocol.messages.observation import RETRACTED_VALUE, Observation, ObservationKey
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
 _VERSION_PREFIX = "version was "
@@ -207,7 +207,9 @@ def record_files(
     for item in observations:
         # The path of a call's file may name an input, and must not outlive that input's deletion.
         files[item.key] = replace(item, name="") if item.kind == "file" else item
-    return replace(pipeline, files=[files[key] for key in sorted(files)])
+    return replace(
+        pipeline, files=[files[k] for k in sorted(files) if files[k].value != RETRACTED_VALUE]
+    )
 
 
 def _move_files(old: PipelineFingerprint, stages: list[str]) -> list[Observation]:

@@ -19,7 +19,7 @@ from headrace.protocol.messages.peer import (
     Transfer,
 )
 from headrace.protocol.messages.segment import NO_BLOCK
-from headrace.units import MIB
+from headrace.units import KIB, MIB
 from headrace.worker.commands import SendToPeer, SendTransfer
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import Credit, Link, LinkTable
@@ -29,6 +29,7 @@ from headrace.worker.execution.attempts.queue import MAX_SEGMENT_COUNT, SegmentQ
 from headrace.worker.execution.pools.pool import Pool
 
 _MAX_TRANSFER_BYTES = 16 * MIB
+_MAX_SOURCE_ROW_BYTES = 4 * KIB
 _MAX_REQUESTS_PER_LINK = 16
 # Credit that a peer has sat on for this long no longer counts as rows that are on their way.
 _OVERDUE_CREDIT_S = 0.5
@@ -104,6 +105,10 @@ class Sender:
         transfer = Transfer(grant.credit_id, segments, {})
         for segment in segments:
             attempt = self._flow.attempts[segment.attempt_id]
+            if request.stage_index != context.write_index and link.link_id not in attempt.link_ids:
+                row = attempt.record.row if attempt.record else attempt.source_row
+                if len(row) <= _MAX_SOURCE_ROW_BYTES:
+                    transfer.source_rows[attempt.attempt_id] = row
             self._links.attach_attempt(link, attempt)
             transfer.writers[attempt.attempt_id] = attempt.writer
             if attempt.hosts:
@@ -285,6 +290,7 @@ class Receiver:
                 all_tables = self._context.tree.table_mask
                 attempt.table_mask = transfer.table_masks.get(segment.attempt_id, all_tables)
                 self._flow.add_attempt(attempt)
+            attempt.source_row = transfer.source_rows.get(segment.attempt_id, attempt.source_row)
             if split_options := transfer.split_options.get(segment.attempt_id):
                 attempt.split_options = split_options
             self._links.attach_attempt(link, attempt)

@@ -20,10 +20,10 @@ _USER_PATHS = ("/dev/shm", "/run/media", "/run/user", "/usr/src")
 _INSTALLATION_NAMES = ("bin", "etc", "include", "lib", "lib64", "share", "ssl", "pyvenv.cfg")
 # Credentials, settings, the caches of compilers and fonts, and the telemetry of ONNX Runtime.
 _HOME_NAMES = (
-    *(".aws", ".azure", ".config", ".huggingface", ".kube", ".ssh"),
-    *(".cache/fontconfig", ".cache/matplotlib", ".cache/numba", ".cache/torch/kernels"),
-    *(".cache/Microsoft", ".keras/keras.json", ".nv", ".triton"),
+    *(".aws", ".azure", ".huggingface", ".kube", ".ssh"),
+    *(".config", ".keras/keras.json", ".nv", ".triton"),
 )
+_CACHE_NAMES = ("Microsoft", "fontconfig", "matplotlib", "numba", "torch/kernels")
 # Each holds the path of credentials, or of the cache of a compiler.
 _PATH_VARIABLES = (
     *("AWS_CA_BUNDLE", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"),
@@ -31,19 +31,24 @@ _PATH_VARIABLES = (
     *("GOOGLE_APPLICATION_CREDENTIALS", "HF_TOKEN_PATH", "NETRC", "REQUESTS_CA_BUNDLE"),
     *("SSL_CERT_DIR", "SSL_CERT_FILE"),
     *("CUDA_CACHE_PATH", "HF_XET_CACHE", "NUMBA_CACHE_DIR", "TORCHINDUCTOR_CACHE_DIR"),
-    "TRITON_CACHE_DIR",
+    *("MPLCONFIGDIR", "TORCH_EXTENSIONS_DIR", "TRITON_CACHE_DIR", "XDG_CONFIG_HOME"),
 )
 _HUGGING_FACE_NAMES = ("stored_tokens", "token", "xet")
 _EXEMPT_PATTERN = re.compile(
-    # Shared libraries, bytecode and the metadata of distributions.
-    r"\.so(\.\d+)*$|/__pycache__/|\.(dist|egg)-info/"
+    # Bytecode and the metadata of distributions.
+    r"/__pycache__/|\.(dist|egg)-info/"
+    # Installed libraries and extension modules, of which each machine may have its own build.
+    r"|\.so(\.\d+)+$|/lib(32|64)?/(.*/)?lib[^/]*\.so$|\.(cpython-[^/]+|abi3)\.so$"
+    # The libraries that a compiler has cached.
+    r"|/\.cache/(?!huggingface/).*\.so$"
     # The modules of any Python installation, which a subprocess may use.
     r"|/(site-packages|dist-packages|lib/python3\.\d+)/"
     # Hidden files, in which tools keep the state of one machine or checkout.
     r"|/\.[^/]*$|/\.git/"
     # The lock and rollback files of SQLite.
     r"|\.\w+-(shm|journal)$"
-    # What the Hugging Face cache knows about a repository, as opposed to its files.
+    # What Hugging Face knows about a repository or a download, as opposed to its files.
+    r"|/\.cache/huggingface/download/"
     r"|/(models|datasets|spaces)--[^/]+/(?!snapshots/|blobs/)"
 )
 
@@ -65,6 +70,7 @@ def list_exempt_paths(scratch_directory: Path) -> list[str]:
             for name in _INSTALLATION_NAMES
         ),
         *(f"{home}/{name}" for name in _HOME_NAMES),
+        *(f"{root}/{name}" for root in (cache, f"{home}/.cache") for name in _CACHE_NAMES),
         *(f"{hugging_face_home}/{name}" for name in _HUGGING_FACE_NAMES),
         *filter(None, map(os.environ.get, _PATH_VARIABLES)),
     ]
@@ -83,6 +89,8 @@ class Exemptions:
         source_paths: Iterable[str] = (),
     ) -> None:
         self._source_prefixes = tuple(f"{path}/" for path in source_paths)
+        library_paths = os.environ.get("LD_LIBRARY_PATH", "").split(":")
+        self._library_paths = set(map(os.path.normpath, library_paths))
         self._named_paths = set(map(os.path.normpath, named_paths))
         self._verdicts = dict.fromkeys([*_USER_PATHS, *self._named_paths], False)
         self._verdicts.update(dict.fromkeys(exempt_paths, True))
@@ -96,7 +104,8 @@ class Exemptions:
             return True
         if path in self._named_paths:
             return False
-        if _EXEMPT_PATTERN.search(path):
+        is_searched = path.endswith(".so") and os.path.dirname(path) in self._library_paths
+        if is_searched or _EXEMPT_PATTERN.search(path):
             return True
         while path and path not in self._verdicts:
             path = path.rpartition("/")[0]

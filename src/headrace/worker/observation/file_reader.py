@@ -19,6 +19,8 @@ _BLOCK_BYTES = 256 * KIB
 _METADATA_THREAD_COUNT, _DIGEST_THREAD_COUNT = 32, 16
 _PROGRESS_INTERVAL_S = 1.0
 _MAX_CACHED_FILE_COUNT = 4096
+_DIGEST_LENGTH = 32
+EMPTY_DIGEST = hashlib.sha256().hexdigest()[:_DIGEST_LENGTH]
 
 
 class Stamp(NamedTuple):
@@ -67,13 +69,17 @@ class FileReader:
         return await asyncio.wrap_future(self._metadata_pool.submit(function))
 
     async def read_stamp(self, path: str) -> Stamp | None:
-        """A file that was on a block device is read without a thread, which takes half the time."""
-        if path in self._disk_paths:
-            return _read_stamp(path)
-        stamp = await self.run_call(partial(_read_stamp, path))
-        if stamp and os.major(stamp.device) and len(self._disk_paths) < _MAX_CACHED_FILE_COUNT:
-            self._disk_paths.add(path)
-        return stamp
+        return (await self.read_stamps([path]))[0]
+
+    async def read_stamps(self, paths: list[str]) -> list[Stamp | None]:
+        """Files that were on a block device are read without a thread, in half the time."""
+        if self._disk_paths.issuperset(paths):
+            return list(map(_read_stamp, paths))
+        stamps = await self.run_call(lambda: list(map(_read_stamp, paths)))
+        for path, stamp in zip(paths, stamps, strict=True):
+            if stamp and os.major(stamp.device) and len(self._disk_paths) < _MAX_CACHED_FILE_COUNT:
+                self._disk_paths.add(path)
+        return stamps
 
     async def compute_digest(self, path: str, stamp: Stamp) -> str | None:
         """Return the digest of the file, or None if it is unreadable or no longer has `stamp`."""
@@ -92,13 +98,19 @@ class FileReader:
         return digest
 
     async def compute_unchecked_digest(self, path: str, stamp: Stamp) -> str | None:
-        """Return the digest of a file that is changing, up to about the size of `stamp`.
+        """Return the digest of a file that is changing, up to the size of `stamp`.
 
         It is right if only the file's times change. Otherwise it may match no version of the file,
         which refuses a job but mixes no rows.
         """
         hash_file = partial(self._hash_file, path, stamp, allows_changes=True)
         return await asyncio.wrap_future(self._digest_pool.submit(hash_file))
+
+    async def may_start_with(self, path: str, stamp: Stamp) -> bool:
+        """Return False if the file is known not to start with its earlier version with `stamp`."""
+        if (digest := self._digests.get(stamp)) is None:
+            return True
+        return digest == await self.compute_unchecked_digest(path, stamp)
 
     def close(self) -> None:
         self._is_closed = True
@@ -113,9 +125,9 @@ class FileReader:
                 while not self._is_closed and (current_stamp := _read_stamp(file.fileno())):
                     if current_stamp != stamp and not allows_changes:
                         break
-                    has_grown = allows_changes and file.tell() > stamp.size_bytes
-                    if has_grown or not (size_bytes := file.readinto(buffer)):
-                        return digest.hexdigest()[:32]
+                    block = buffer[: stamp.size_bytes - file.tell()] if allows_changes else buffer
+                    if not (size_bytes := file.readinto(block)):
+                        return digest.hexdigest()[:_DIGEST_LENGTH]
                     digest.update(buffer[:size_bytes])
                     self._progress_s = time.monotonic()
         except OSError:

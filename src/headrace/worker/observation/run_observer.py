@@ -16,11 +16,14 @@ from headrace.protocol.messages.control import ReportObservations, StartRun, Upd
 from headrace.protocol.messages.observation import (
     GATE_CONSTRUCTION,
     MAX_INPUT_FILE_COUNT,
+    MISSING_VALUE,
     PYTHON_CONSTRUCTION,
+    RETRACTED_VALUE,
     FileIds,
+    FileQuota,
     Observation,
     ObservationKey,
-    get_file_limit,
+    get_file_quota,
 )
 from headrace.worker.observation.file_reader import FileReader, Stamp
 from headrace.worker.observation.libraries import find_library
@@ -44,6 +47,11 @@ def describe_file(stage_index: int, name: str) -> Observation:
     stable_name = _SNAPSHOT_PATTERN.sub(r"\1", name)
     identifier = hashlib.sha256(os.fsencode(stable_name)).hexdigest()[:24]
     return Observation(stage_index, "file", identifier, name)
+
+
+def is_snapshot(name: str) -> bool:
+    """Return whether `name` is in the Hugging Face cache."""
+    return bool(_SNAPSHOT_PATTERN.match(name))
 
 
 def describe_libraries(
@@ -93,8 +101,7 @@ class RunObserver:
         self._known: dict[ObservationKey, Observation] = {}
         # Tables that share a stage may have recorded different contents of one file.
         self._recorded_values: set[tuple[ObservationKey, str]] = set()
-        # The known files by stage index and limit.
-        self._file_counts: Counter[tuple[int, int]] = Counter()
+        self._file_counts: Counter[FileQuota] = Counter()
         # By stage index: the readers of each known file that has any.
         self._input_files = defaultdict[int, dict[ObservationKey, frozenset[int]]](dict)
         # By file: how many executors were replaced to see whether another input opens it.
@@ -113,8 +120,12 @@ class RunObserver:
         self._read_scratch_ids: deque[int] = deque(maxlen=_MAX_REWRITTEN_FILE_COUNT)
         self._rewritten_ids: set[int] = set()
         self._inherited_ids: set[int] = set()
-        # Versions of files that this worker's stages have opened for appending, but not written.
-        self._foreign_stamps: deque[Stamp] = deque(maxlen=_MAX_REWRITTEN_FILE_COUNT)
+        # By device and inode: the first version that a stage has opened for appending.
+        self._appended_stamps: dict[tuple[int, int], Stamp] = {}
+        # Own versions that several inputs have read. The writes that made them are forgotten.
+        self._final_stamps: OrderedDict[Stamp, None] = OrderedDict()
+        # The reports of own files that the coordinator has not answered.
+        self._own_reports: dict[ObservationKey, Observation] = {}
         self._updated = asyncio.Event()
 
     def is_written_in_run(self, stamp: Stamp) -> bool:
@@ -123,15 +134,15 @@ class RunObserver:
     async def is_scratch_file(
         self, path: str, observation: Observation, stamp: Stamp, attempt_ids: Iterable[int] | None
     ) -> bool:
-        """Return whether a file of a call is unknown, and is empty or the job's own output.
+        """Return whether a file of a call is the job's own output, and may differ from the record.
 
         `attempt_ids` are those that open it. It is None for a vote, which starts no write query,
         because that would cost a message per pair of workers.
         """
-        if observation.key in self._known or _SNAPSHOT_PATTERN.match(observation.name):
+        if not self._may_be_scratch(observation.key) or is_snapshot(observation.name):
             return False
         path_id = compute_path_id(os.path.normpath(path))
-        is_scratch = not stamp.size_bytes or path_id in self._inherited_ids
+        is_scratch = path_id in self._inherited_ids or stamp in self._final_stamps
         if not is_scratch and self.is_written_in_run(stamp):
             is_scratch = (
                 self.written_files.has_file((path_id,))
@@ -141,7 +152,62 @@ class RunObserver:
         if is_scratch and attempt_ids is not None:
             self._read_scratch_ids.append(path_id)
         # The file may have become known meanwhile.
-        return is_scratch and observation.key not in self._known
+        return is_scratch and self._may_be_scratch(observation.key)
+
+    def may_have_unseen_writer(self, path: str, stamp: Stamp, attempt_ids: list[int]) -> bool:
+        """Return whether a subprocess or native code of these attempts may have written a file."""
+        is_seen = self.written_files.has_file((compute_path_id(os.path.normpath(path)),))
+        return not is_seen and self.written_files.may_have_missed_write(stamp, attempt_ids)
+
+    def is_retractable(self, observation: Observation) -> bool:
+        known = self._own_reports.get(observation.key) or self._known.get(observation.key)
+        return bool(known and known.is_retractable)
+
+    def is_rewritten(self, path: str, key: ObservationKey) -> bool:
+        """Return whether the job's stages are known to write a scratch file repeatedly."""
+        known = self._own_reports.get(key) or self._known.get(key)
+        is_retracted = known is not None and known.value == RETRACTED_VALUE
+        return is_retracted or compute_path_id(os.path.normpath(path)) in self._inherited_ids
+
+    async def has_grown(self, path: str, stamp: Stamp) -> bool:
+        """Return whether data was appended to a file since a stage first opened it for that."""
+        first_stamp = self._appended_stamps.get(stamp[:2], stamp)
+        is_longer = first_stamp.size_bytes < stamp.size_bytes
+        return is_longer and await self.files.may_start_with(path, first_stamp)
+
+    async def has_own_write(self, path: str) -> bool:
+        """Return whether a stage has written a path that has no file, or it is a directory."""
+        if self.written_files.has_file((compute_path_id(os.path.normpath(path)),)):
+            return True
+        return await self.files.run_call(partial(os.path.exists, path))
+
+    async def record_final_version(self, path: str, stamp: Stamp) -> None:
+        """From now on, another version of the job's own file is foreign without another write."""
+        if stamp not in self._final_stamps:
+            self._final_stamps[stamp] = None
+            if len(self._final_stamps) > _MAX_RECENT_FILE_COUNT:
+                self._final_stamps.popitem(last=False)
+            await self.forget_writes(path)
+
+    async def forget_writes(self, path: str) -> None:
+        file_ids = await self.files.run_call(partial(read_file_ids, path))
+        self.written_files.remove_file(file_ids)
+
+    def report_own_file(self, observation: Observation) -> None:
+        known = self._own_reports.get(observation.key) or self._accepted.get(observation.key)
+        if known and known.value == RETRACTED_VALUE:
+            return
+        if not (known and known.value == observation.value and _covers_readers(known, observation)):
+            self._own_reports[observation.key] = observation
+            if len(self._own_reports) > _MAX_RECENT_FILE_COUNT:
+                del self._own_reports[next(iter(self._own_reports))]
+            self._send_report(observed=[replace(observation, kind="own")])
+
+    def retract_file(self, observation: Observation) -> None:
+        if self.is_retractable(observation):
+            self.report_own_file(
+                replace(observation, value=RETRACTED_VALUE, readers=frozenset(), is_own=True)
+            )
 
     async def record_write(self, path: str) -> None:
         path_id = compute_path_id(os.path.normpath(path))
@@ -153,25 +219,27 @@ class RunObserver:
         self.written_files.add_file(await self.files.run_call(partial(read_file_ids, path)))
 
     async def record_append(self, path: str, stamp: Stamp) -> None:
-        """Take an open for appending to a file that this worker's stages have not written."""
-        self._foreign_stamps.append(stamp)
+        """Take an open for appending. Only the file's later versions are then the job's own."""
+        self._appended_stamps.setdefault(stamp[:2], stamp)
+        if len(self._appended_stamps) > _MAX_RECENT_FILE_COUNT:
+            del self._appended_stamps[next(iter(self._appended_stamps))]
         file_ids = await self.files.run_call(partial(read_file_ids, path))
-        self.written_files.add_file(derive_append_ids(file_ids))
+        self.written_files.add_file(derive_append_ids(file_ids, stamp))
 
-    def get_known_value(self, key: ObservationKey) -> str | None:
-        return self._known[key].value if key in self._known else None
+    def get_known(self, key: ObservationKey) -> Observation | None:
+        return self._known.get(key)
 
     def has_changed(self, key: ObservationKey, value: str) -> bool:
         """Return whether `key` is known, and neither the job nor any table has `value` for it."""
         is_recorded = (key, value) in self._recorded_values
-        return not is_recorded and self.get_known_value(key) not in (None, value)
+        return not is_recorded and key in self._known and self._known[key].value != value
 
     def can_record(self, observation: Observation) -> bool:
         """Return whether `observation` is known, or the table has room for it."""
         if observation.kind != "file" or observation.key in self._known:
             return True
-        limit = get_file_limit(observation)
-        return self._file_counts[observation.stage_index, limit] < limit
+        quota = get_file_quota(observation)
+        return self._file_counts[quota] < quota.limit
 
     def narrow_readers(self, observation: Observation) -> Observation:
         """Return a file that is not recorded with the readers of its recent opens too."""
@@ -202,6 +270,8 @@ class RunObserver:
     async def wait_for_acceptance(self, observations: list[Observation]) -> None:
         """Return once rows may be computed from `observations`. Otherwise the run is stopped."""
         if not (pending := self._list_unaccepted(observations)):
+            if moved := [item for item in observations if self._has_other_position(item)]:
+                self._send_report(observed=moved)
             return
         self._pending[id(pending)] = pending
         self._send_report(observed=list(pending))
@@ -233,6 +303,7 @@ class RunObserver:
         """Call it on each new connection, and when a provisional run is confirmed."""
         observed = [item for items in self._pending.values() for item in items]
         observed += self._volatile_files.values()
+        observed += (replace(item, kind="own") for item in self._own_reports.values())
         if observed or self._accepted:
             self._send_report(observed=observed, accepted=list(self._accepted.values()))
         rewritten_ids = [*self._inherited_ids, *self._rewritten_ids]
@@ -246,6 +317,11 @@ class RunObserver:
                 self._set_known(observation)
         for observation in update.accepted:
             self._accepted[observation.key] = observation
+            if (report := self._own_reports.get(observation.key)) and (
+                observation.value in (report.value, RETRACTED_VALUE)
+                or not observation.is_retractable
+            ):
+                del self._own_reports[observation.key]
             self._set_known(observation)
         self._updated.set()
         self._updated = asyncio.Event()
@@ -256,28 +332,30 @@ class RunObserver:
         for file_ids, is_written in update.write_answers:
             if future := self._write_queries.pop(file_ids, None):
                 future.set_result(is_written)
-        if answers := [(key, self.written_files.has_file(key)) for key in update.write_queries]:
+        if answers := [(key, self.written_files.has_version(key)) for key in update.write_queries]:
             self._send_report(write_answers=answers)
 
     async def _find_writer(self, path: str, stamp: Stamp, *, asks_workers: bool) -> bool:
         """Return whether a stage has written the file under any path."""
         file_ids = await self.files.run_call(partial(read_file_ids, path))
-        if stamp not in self._foreign_stamps:
-            file_ids += derive_append_ids(file_ids)
-        if asks_workers and not self.written_files.has_file(file_ids):
-            if file_ids not in self._write_queries:
-                self._write_queries[file_ids] = asyncio.get_running_loop().create_future()
-                self._send_report(write_queries=[file_ids])
-            if await asyncio.shield(self._write_queries[file_ids]):
-                self.written_files.add_file(file_ids)
-        return self.written_files.has_file(file_ids)
+        version = file_ids + derive_append_ids(file_ids, stamp)
+        if self.written_files.has_version(version):
+            return True
+        if not asks_workers:
+            return False
+        if version not in self._write_queries:
+            self._write_queries[version] = asyncio.get_running_loop().create_future()
+            self._send_report(write_queries=[version])
+        if await asyncio.shield(self._write_queries[version]):
+            self.written_files.add_file(file_ids)
+        return self.written_files.has_version(version)
 
     def _set_known(self, observation: Observation) -> None:
         if observation.kind == "file":
             if previous := self._known.get(observation.key):
-                self._file_counts[previous.stage_index, get_file_limit(previous)] -= 1
-            self._file_counts[observation.stage_index, get_file_limit(observation)] += 1
-            if observation.readers:
+                self._file_counts[get_file_quota(previous)] -= 1
+            self._file_counts[get_file_quota(observation)] += 1
+            if observation.readers and (observation.is_own or not observation.is_unnamed):
                 self._input_files[observation.stage_index][observation.key] = observation.readers
             else:
                 self._input_files[observation.stage_index].pop(observation.key, None)
@@ -287,10 +365,13 @@ class RunObserver:
         def is_accepted(observation: Observation) -> bool:
             if (accepted := self._accepted.get(observation.key)) is None:
                 return not self.can_record(observation)
-            has_readers = (accepted.readers or set()) <= (observation.readers or set())
-            return has_readers and accepted.agrees_with(observation)
+            return _covers_readers(accepted, observation) and accepted.agrees_with(observation)
 
         return [observation for observation in observations if not is_accepted(observation)]
+
+    def _has_other_position(self, observation: Observation) -> bool:
+        accepted = self._accepted.get(observation.key, observation)
+        return observation.position not in (None, accepted.position)
 
     def _will_report(self, query: Observation) -> bool:
         """Only a construction answers for itself, because each worker may load its own paths."""
@@ -308,15 +389,33 @@ class RunObserver:
         ]
         observed = await self.files.run_call(partial(describe_libraries, modules, self.job_paths))
         for query in queries:
-            if query.kind == "file":
-                stamp = await self.files.read_stamp(path := os.path.abspath(query.name))
-                if not stamp or await self.is_scratch_file(path, query, stamp, None):
-                    continue
-                if digest := await self.files.compute_digest(path, stamp):
-                    observed.append(replace(query, value=digest, readers=None))
+            if query.kind == "file" and (value := await self._read_vote(query)):
+                observed.append(replace(query, value=value, readers=None))
         unknown_keys = {item.key for item in queries} - {item.key for item in observed}
         self._send_report(observed=observed, abstentions=sorted(unknown_keys))
+
+    async def _read_vote(self, query: Observation) -> str | None:
+        """A stage here may yet download a file that is missing, or delete one that is new."""
+        stamp = await self.files.read_stamp(path := os.path.abspath(query.name))
+        if not stamp:
+            return query.value if query.value == MISSING_VALUE else None
+        if (query.value == MISSING_VALUE or not stamp.size_bytes) and self.is_written_in_run(stamp):
+            return None
+        if await self.is_scratch_file(path, query, stamp, None):
+            return None
+        return await self.files.compute_digest(path, stamp)
+
+    def _may_be_scratch(self, key: ObservationKey) -> bool:
+        return key not in self._known or self._known[key].is_retractable
 
     def _send_report(self, **fields: Any) -> None:
         if not self.run.is_provisional:
             self._send_message(ReportObservations(self.run.run_id, **fields))
+
+
+def _covers_readers(known: Observation, observation: Observation) -> bool:
+    """Return whether `observation` does not make the file of `known` more binding."""
+    if not known.readers:
+        return True
+    is_narrower = observation.is_unnamed and not known.is_unnamed
+    return not is_narrower and known.readers <= (observation.readers or set())

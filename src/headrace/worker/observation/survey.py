@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 
 from headrace.protocol.messages.control import ReportSurvey, SurveyObservations
-from headrace.protocol.messages.observation import Observation
+from headrace.protocol.messages.observation import MISSING_VALUE, Observation
 from headrace.worker.observation.file_reader import FileReader
 from headrace.worker.observation.libraries import find_library
 
@@ -28,7 +28,8 @@ async def _compare_value(reader: FileReader, observation: Observation) -> bool |
         return library.version == observation.value if library else None
     if observation.kind == "file":
         digest = await _read_digest(reader, observation.name)
-        return digest == observation.value if digest else None
+        is_missing = not digest and observation.value == MISSING_VALUE
+        return digest == observation.value if digest else is_missing or None
     # Without one of its files, a constructor would load or download something else.
     for file in observation.files:
         if await _read_digest(reader, file.relative_path or file.path) != file.digest:

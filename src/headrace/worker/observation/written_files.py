@@ -34,9 +34,13 @@ def read_file_ids(path: str) -> FileIds:
     return tuple(file_ids)
 
 
-def derive_append_ids(file_ids: FileIds) -> FileIds:
-    """Return the ids that record an open for appending to a foreign file, which may not write."""
-    return tuple(~file_id for file_id in file_ids)
+def derive_append_ids(file_ids: FileIds, stamp: Stamp) -> tuple[int, int]:
+    """Return the ids that record an open for appending to a foreign file, which may not write.
+
+    The first is for the file's later versions, and the second for the one with `stamp`. Neither has
+    the device, which differs between mounts.
+    """
+    return compute_path_id(f"{file_ids[-1]} {stamp.inode}"), compute_path_id(str(stamp[1:]))
 
 
 class WrittenFiles:
@@ -50,6 +54,14 @@ class WrittenFiles:
 
     def has_file(self, file_ids: FileIds) -> bool:
         return any(file_id in self._used_ns for file_id in file_ids)
+
+    def has_version(self, version: FileIds) -> bool:
+        """`version` has the ids of a file, followed by its `derive_append_ids`."""
+        return self.has_file(version[:-2] if self.has_file(version[-1:]) else version[:-1])
+
+    def remove_file(self, file_ids: FileIds) -> None:
+        for file_id in file_ids:
+            self._used_ns.pop(file_id, None)
 
     def add_file(self, file_ids: FileIds) -> None:
         for file_id in file_ids:

@@ -32,7 +32,8 @@ from headrace.worker.events import (
     ExecutorMessageReceived,
     ExecutorSample,
 )
-from headrace.worker.observation.executor_observer import ExecutorObserver, RunningInput
+from headrace.worker.observation.executor_observer import ExecutorObserver
+from headrace.worker.observation.input_names import RunningInput
 from headrace.worker.runtime.observation_host import ObservationHost
 
 logger = logging.getLogger(__name__)
@@ -90,7 +91,7 @@ class ExecutorHost:
         loop = asyncio.get_running_loop()
         self.process = process
         self._observation = observation = ObservationHost(
-            self._observer, self.status, self._list_inputs, self._deliver_message
+            self._observer, process.pid, self.status, self._list_inputs, self._deliver_message
         )
         self._connection = await adopt_socket(
             process.channel, ExecutorMessage | ObservationMessage, self
@@ -179,7 +180,7 @@ class ExecutorHost:
     def _handle_gate_event(self, process: ExecutorProcess, observation: ObservationHost) -> None:
         if notification := process.receive_notification():
             inspect_call = partial(self._inspect_call, process, notification)
-            if not observation.suspend_open(notification, process.pid, inspect_call):
+            if not observation.suspend_open(notification, inspect_call):
                 inspect_call()
 
     def _inspect_call(self, process: ExecutorProcess, notification: Notification) -> None:

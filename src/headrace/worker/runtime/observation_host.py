@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any
 
 from headrace.memory.gate import Notification, Syscall
@@ -18,8 +19,10 @@ from headrace.protocol.messages.executor import (
     Ready,
     ReplaceExecutor,
 )
-from headrace.protocol.status_cell import StatusCell
-from headrace.worker.observation.executor_observer import ExecutorObserver, OpenedFile, RunningInput
+from headrace.protocol.status_cell import NO_ATTEMPT, StatusCell
+from headrace.worker.observation.executor_observer import ExecutorObserver
+from headrace.worker.observation.input_names import RunningInput
+from headrace.worker.observation.opened_file import OpenedFile
 
 
 class ObservationHost:
@@ -33,33 +36,33 @@ class ObservationHost:
     def __init__(
         self,
         observer: ExecutorObserver,
+        pid: int,
         status: StatusCell,
         list_inputs: Callable[[int], list[RunningInput]],
         deliver_message: Callable[[ExecutorMessage], None],
     ) -> None:
         self._observer = observer
+        self._pid = pid
         self._status = status
         self._list_inputs = list_inputs
         self._deliver_message = deliver_message
         self._tasks: set[asyncio.Task[bool]] = set()
-        self._is_closed = self._has_connected = False
+        self._is_closed = False
         # The checks that messages must not overtake, and those messages.
         self._barrier_count = 0
         self._held_messages: deque[ExecutorMessage] = deque()
 
-    def suspend_open(
-        self, notification: Notification, pid: int, resume_call: Callable[[], None]
-    ) -> bool:
+    def suspend_open(self, notification: Notification, resume_call: Callable[[], None]) -> bool:
         """Return whether `notification` is an open that needs a check. That then resumes it."""
         try:
-            if notification.syscall is Syscall.CONNECT and not self._observer.is_constructed:
-                self._has_connected |= is_network_connection(notification)
+            if notification.syscall is Syscall.CONNECT and not self._observer.uses_network:
+                self._observer.uses_network = is_network_connection(notification)
             if notification.syscall not in PATH_SYSCALLS or not self._observer.observes_files:
                 return False
             call = read_open_call(notification)
         except (OSError, OverflowError):  # The caller was killed, or an argument is invalid.
             return False
-        status, is_main_thread = self._status.read_status(), notification.thread_id == pid
+        status, is_main_thread = self._status.read_status(), notification.thread_id == self._pid
         if file := self._observer.select_file(call, status.activity, is_main_thread=is_main_thread):
             self._start_check(self._check_file(file, status.attempt_id), resume_call)
         return file is not None
@@ -86,23 +89,33 @@ class ObservationHost:
             task.cancel()
 
     def _forward_message(self, message: ExecutorMessage) -> None:
-        if type(message) is EmitBlock and not self._observer.check_output(message.segments):
-            message = ReplaceExecutor()
+        if type(message) is EmitBlock and self._observer.needs_output_check:
+            self._observer.uses_network |= self._status.read_status().uses_network
+            list_inputs = partial(self._list_inputs, NO_ATTEMPT)
+            self._barrier_count += 1
+            check = self._observer.check_output(self._pid, message.segments, list_inputs)
+            self._start_check(check, partial(self._release_output, message))
+        else:
+            self._deliver_message(message)
+
+    def _release_output(self, message: EmitBlock) -> None:
         self._deliver_message(message)
+        self._remove_barrier()
 
     def _select_file(self, message: FileOpened) -> OpenedFile | None:
         call = OpenCall(message.directory, message.name, message.flags)
         return self._observer.select_file(call, message.activity, is_main_thread=True)
 
     def _check_file(self, file: OpenedFile, attempt_id: int) -> Coroutine[Any, Any, bool]:
+        self._observer.uses_network |= self._status.read_status().uses_network
         inputs = self._list_inputs(attempt_id) if self._observer.is_constructed else []
         return self._observer.check_file(file, inputs)
 
     async def _check_construction(self, earlier_checks: set[asyncio.Task[bool]]) -> bool:
         if earlier_checks:
             await asyncio.wait(earlier_checks)
-        uses_network = self._has_connected or self._status.read_status().uses_network
-        return await self._observer.check_construction(uses_network=uses_network)
+        self._observer.uses_network |= self._status.read_status().uses_network
+        return await self._observer.check_construction()
 
     def _add_barrier(self, check: Coroutine[Any, Any, bool]) -> None:
         self._barrier_count += 1

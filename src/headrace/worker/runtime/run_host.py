@@ -22,7 +22,8 @@ from headrace.protocol.stage_tree import StageTree, iterate_tables
 from headrace.protocol.status_cell import IDLE, StatusCell
 from headrace.protocol.transport.security import Security
 from headrace.worker import commands, events
-from headrace.worker.observation.executor_observer import ExecutorObserver, RunningInput
+from headrace.worker.observation.executor_observer import ExecutorObserver
+from headrace.worker.observation.input_names import RunningInput
 from headrace.worker.observation.run_observer import RunObserver
 from headrace.worker.profiling.profiler import ProfileTarget, StageProfiler
 from headrace.worker.runtime.executor_host import ExecutorHost, build_environment
@@ -238,9 +239,12 @@ class RunHost:
     def _list_inputs(self, executor_id: int, attempt_id: int) -> list[RunningInput]:
         inputs = []
         for input_id, attempt in self.state.list_running_attempts(executor_id, attempt_id):
-            uri, row = (attempt.record.uri, attempt.record.row) if attempt.record else ("", b"")
+            record = attempt.record
+            uri, row = (record.uri, record.row) if record else ("", attempt.source_row)
             is_canary = attempt.role in CANARY_ROLES
-            inputs.append(RunningInput(attempt.attempt_id, input_id, uri, row, is_canary))
+            inputs.append(
+                RunningInput(attempt.attempt_id, attempt.position, input_id, uri, row, is_canary)
+            )
         return inputs
 
     def _list_profile_targets(self, stage_name: str) -> list[ProfileTarget]:

@@ -51,6 +51,8 @@ class Attempt(Struct, eq=False, gc=False):
     prefix: OutputPrefix | None = None
     # Set on the workers that have had the input's row, unless they are the default.
     split_options: SplitOptions | None = None
+    # Without `record`: the `InputRecord.row`, if it is small. It tells which files the input names.
+    source_row: bytes = b""
 
     @property
     def is_truncated(self) -> bool:

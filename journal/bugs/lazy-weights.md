@@ -1,0 +1,36 @@
+# Two models shared a table through the files of calls
+
+**Found by** a review of the design and an independent test of weekly use. Three of the cases were known issues.
+
+**Symptom.** A second job succeeded with other weights, if a call had loaded them after 64 sidecars or together with a changed input, had downloaded them, or read them in mode `a+`.
+So did a job whose file was deleted, or had been empty. One of three workers lacked an optional `gain.json`, and 109 of 300 rows were wrong.
+
+**Cause.** The observer treated "unknown" as "need not be compared". A file with one reader counted as its sidecar, one that a stage had written as temporary, and a missing or empty one as nothing.
+
+**Fix.** A call's file is binding unless its input names it.
+
+| Case | Rule |
+|---|---|
+| Naming | The path has a component of the id or of a value in the source row, or its stem, ignoring leading zeros. What another input has too, such as a directory, does not count. A transfer carries the source row, so the verdict does not depend on the worker |
+| A cached model that a column names | It becomes binding when a second input with that value passes the executor, with or without an open |
+| A file that a call writes, reads and leaves | It is recorded without a vote, and a later job that finds it must find the same content. It is retracted if an executor writes it again after reading it, or if two workers have computed other contents |
+| A download | If the executor has made a connection, and two inputs have read one version, it is compared like any file |
+| Missing | A value, if the file is still missing when the call's rows leave, and no stage has written it. `os.path.exists` and its relatives try an open after a negative answer, so that they are seen |
+| Empty | A value. An open for update that leaves its file empty is no write |
+| `a+` | A read, if the file has not grown by the time of the call's rows. Growth means the same inode, with the old content as a prefix |
+| `a` on another worker | The query names the version, so the one that the open has found stays foreign everywhere |
+
+[Two earlier designs](../observed-files.md#a-second-attempt-at-lazily-loaded-models) were reverted. The naming rule had lost the model after 80 sidecars, because both shared one quota, and the one that a column names.
+Each class of file now has its own quota.
+
+**Rejected.** The review's spike made every file binding that two inputs read with one stamp. By reading, that fails a job whose cache has two hits before a write, so an own file stays retractable.
+Filtering `stat` in the gate would see native tests too, but would suspend each of the thousands that an import makes. Checking the recorded paths when a job starts would refuse a moved checkout and a cold cache.
+
+**What failed.** Without the gate, checks lag behind the executor. A log in mode `a+` was recorded in one state, its growth was attributed to a subprocess, and the next job was refused. Each own append now retracts the record.
+
+**Cost.** An edited sidecar with a computed name, such as a hash, is refused until it is in `volatile_files`. Up to 1,024 such files per stage get a vote.
+
+**Not solved.** A download that a call deletes after loading it makes the same system calls as a temporary file. Without the gate, native opens are invisible.
+A stage that has read 1,024 files with computed names records a further one only if two inputs open it on one worker.
+
+**Tests.** `tests/end_to_end/test_binding_files.py`, `test_lazy_models.py`, `test_scratch_files.py`, `tests/worker/test_input_names.py`.

@@ -1,0 +1,374 @@
+"""What a call reads is binding unless its input names it, even if it is missing, empty or new."""
+
+import ctypes
+import functools
+import hashlib
+import mmap
+import os
+import shutil
+import sqlite3
+import subprocess
+import urllib.request
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+import headrace as hr
+from headrace.protocol.messages.observation import MAX_INPUT_FILE_COUNT
+from tests.end_to_end.test_lazy_models import read_column
+from tests.support.http_server import LoopbackServer
+from tests.support.node_processes import TIMEOUT_S, NodeProcesses, wait_until
+from tests.support.watching import read_texts, wait_for_texts
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(scope="module", params=["gate", "poll"])
+def cluster(request):
+    with hr.LocalCluster(memory="768MiB", cpus=1, memory_enforcement=request.param) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def gated_cluster():
+    with hr.LocalCluster(memory="768MiB", cpus=1) as cluster:
+        yield cluster
+
+
+def build_runner(cluster, table_path):
+    """The table stores no caption, so no input can be replayed."""
+
+    def run_job(stage, keys, **columns):
+        items = [
+            {"input_id": f"clip-{key}", "caption": "text"}
+            | {name: get_value(key) for name, get_value in columns.items()}
+            for key in keys
+        ]
+        rows = hr.from_items(items).map(stage, max_concurrency=1)
+        return cluster.client.submit(rows.write_delta(table_path)).wait(TIMEOUT_S)
+
+    return run_job
+
+
+@pytest.fixture
+def run_job(cluster, tmp_path):
+    return build_runner(cluster, tmp_path / "table")
+
+
+@pytest.fixture
+def weights_path(tmp_path):
+    return tmp_path / "weights"
+
+
+def assert_refusal(run_job, stage, weights_path, keys=range(1000, 1005), **columns):
+    old_values = set(read_column(weights_path.parent / "table", "weight"))
+    with pytest.raises(hr.JobFailedError, match=f"another pipeline.*{weights_path.name}"):
+        run_job(stage, keys, **columns)
+    assert set(read_column(weights_path.parent / "table", "weight")) == old_values
+
+
+def read_after_test(path):
+    return path.read_text() if os.path.exists(path) else "default"
+
+
+def read_after_path_test(path):
+    return path.read_text() if path.is_file() else "default"
+
+
+def read_or_catch(path):
+    try:
+        return path.read_text()
+    except FileNotFoundError:
+        return "default"
+
+
+@pytest.mark.parametrize(
+    ("read_weight", "old_text", "new_text"),
+    [
+        (read_after_test, "1", None),
+        (read_after_path_test, None, "1"),
+        (read_or_catch, "1", None),
+        (read_or_catch, "", "1"),
+        (read_or_catch, "1", ""),
+    ],
+)
+def test_missing_and_empty_are_values(run_job, weights_path, read_weight, old_text, new_text):
+    def score_row(row):
+        return {"weight": read_weight(weights_path)}
+
+    if old_text is not None:
+        weights_path.write_text(old_text)
+    assert [run_job(score_row, range(count)).committed_count for count in (3, 5)] == [3, 2]
+    weights_path.unlink(missing_ok=True)
+    if new_text is not None:
+        weights_path.write_text(new_text)
+
+    assert_refusal(run_job, score_row, weights_path)
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_weights_that_a_call_creates_are_compared_in_the_next_job(run_job, weights_path, is_kept):
+    def load_weight():
+        if not weights_path.exists():
+            weights_path.write_text("1")
+        return weights_path.read_text()
+
+    get_weight = functools.cache(load_weight) if is_kept else load_weight
+
+    def score_row(row):
+        return {"weight": get_weight()}
+
+    run_job(score_row, range(5))
+    weights_path.write_text("2")
+
+    assert_refusal(run_job, score_row, weights_path)
+    weights_path.unlink()
+    assert run_job(score_row, range(10)).committed_count == 5
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_download_of_a_call_is_compared_if_the_cache_is_always_cold(run_job, weights_path, is_kept):
+    def load_weight():
+        if not weights_path.exists():
+            urllib.request.urlretrieve(url, weights_path)
+        return weights_path.read_text()
+
+    get_weight = functools.cache(load_weight) if is_kept else load_weight
+
+    def score_row(row):
+        return {"weight": get_weight()}
+
+    body = b"1"
+    with closing(LoopbackServer(lambda request: request.send_body(body))) as server:
+        url = f"{server.endpoint}/weights"
+        for count in (50, 100):
+            assert run_job(score_row, range(count)).committed_count == 50
+            weights_path.unlink()
+        body = b"2"
+
+        assert_refusal(run_job, score_row, weights_path)
+
+
+def test_download_of_each_call_to_one_path_is_a_scratch_file(run_job, tmp_path):
+    def download_row(row):
+        urllib.request.urlretrieve(f"{endpoint}/{row['input_id']}", tmp_path / "download")
+        return {"text": (tmp_path / "download").read_text()}
+
+    with closing(LoopbackServer(lambda r: r.send_body(r.path.encode()))) as server:
+        endpoint = server.endpoint
+        statuses = [run_job(download_row, range(count)) for count in (1, 2, 20, 40)]
+
+    assert [status.committed_count for status in statuses] == [1, 1, 18, 20]
+
+
+def test_model_that_a_column_names_is_recorded_after_many_sidecars(run_job, tmp_path, weights_path):
+    load_weight = functools.cache(lambda name: name and (tmp_path / name).read_text())
+
+    def score_row(row):
+        (tmp_path / f"{row['input_id']}.txt").read_text()
+        return {"weight": load_weight(row["model"])}
+
+    sidecar_count = 2 * MAX_INPUT_FILE_COUNT
+    for key in [*range(sidecar_count + 2), *range(1000, 1005)]:
+        (tmp_path / f"clip-{key}.txt").write_text("caption")
+    weights_path.write_text("1")
+    columns = {"model": lambda key: "weights" if key >= sidecar_count else ""}
+    run_job(score_row, range(sidecar_count + 2), **columns)
+    weights_path.write_text("2")
+
+    assert_refusal(run_job, score_row, weights_path, **columns)
+
+
+def test_unchanged_sidecars_with_computed_names_are_accepted(run_job, tmp_path):
+    def get_path(input_id):
+        return tmp_path / hashlib.sha256(input_id.encode()).hexdigest()
+
+    def read_sidecar(row):
+        return {"text": get_path(row["input_id"]).read_text()}
+
+    for key in range(40):
+        get_path(f"clip-{key}").write_text(str(key))
+
+    assert [run_job(read_sidecar, range(count)).committed_count for count in (20, 40)] == [20, 20]
+
+
+def test_sidecar_that_a_column_names_may_change_on_a_worker_without_the_lease(tmp_path):
+    def read_sidecar(row):
+        return {"text": (tmp_path / row["name"]).read_text()}
+
+    with NodeProcesses(tmp_path) as nodes:
+        nodes.start_coordinator()
+        nodes.start_worker("--resource=first=1")
+        nodes.start_worker("--resource=second=1")
+        for text in ("old", "new"):
+            for name in "abc":
+                (tmp_path / name).write_text(text)
+            items = [{"input_id": str(ord(name)), "name": name, "text": text} for name in "abc"]
+            rows = hr.from_items(items).map(lambda row: row, resources={"first": 1})
+            rows = rows.map(read_sidecar, resources={"second": 1})
+            nodes.client.submit(rows.write_delta(tmp_path / "table")).wait(TIMEOUT_S)
+
+    assert read_column(tmp_path / "table", "text") == ["new"] * 3
+
+
+@pytest.mark.parametrize("new_text", ["2", "22"])
+def test_file_that_is_read_in_append_mode_is_compared(run_job, weights_path, new_text):
+    def score_row(row):
+        with weights_path.open("a+") as file:
+            file.seek(0)
+            return {"weight": file.read()}
+
+    weights_path.write_text("1")
+    run_job(score_row, range(5))
+    weights_path.write_text(new_text)
+
+    assert_refusal(run_job, score_row, weights_path)
+
+
+def test_log_may_be_opened_in_mode_a_plus(run_job, tmp_path):
+    def log_row(row):
+        with (tmp_path / "log").open("a+") as file:
+            file.write("x" * (row["input_id"][-1] in "37"))
+        return row
+
+    (tmp_path / "log").write_text("header")
+
+    assert [run_job(log_row, range(count)).committed_count for count in (10, 20, 30)] == [10] * 3
+
+
+def map_weights(path):
+    with path.open("rb") as file:
+        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    return lambda: mapping[:].decode()
+
+
+def open_weights(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    return lambda: os.pread(descriptor, 3, 0).decode()
+
+
+def copy_weights(path):
+    text = path.read_text()
+    return lambda: text
+
+
+def connect_database(path):
+    database = sqlite3.connect(path)
+    return lambda: database.execute("select word from words").fetchone()[0]
+
+
+def overwrite_file(path):
+    with path.open("r+") as file:
+        file.write("new")
+
+
+def rename_file(path):
+    (new_path := path.with_name("new")).write_text("new")
+    new_path.replace(path)
+
+
+def change_file_during_job(cluster, tmp_path, load_model, change_file, is_lazy=False):
+    """Return the table's words after input "b", which follows the change."""
+    (inbox := tmp_path / "inbox").mkdir()
+    table, path = str(tmp_path / "table"), tmp_path / "weights"
+
+    class Model:
+        def __init__(self):
+            self.get_word = None if is_lazy else load_model(path)
+
+        def __call__(self, row):
+            self.get_word = self.get_word or load_model(path)
+            return {"word": self.get_word()}
+
+    (inbox / "a").touch()
+    pipeline = hr.read_files(inbox).map(Model, max_concurrency=1).write_delta(table)
+    job = cluster.client.submit(pipeline, watch_s=0.2)
+    try:
+        wait_for_texts(job, table, {"a": "old"})
+        change_file(path)
+        (inbox / "b").touch()
+        wait_until(lambda: job.get_status().has_ended or "b" in read_texts(table))
+        return read_texts(table)
+    finally:
+        job.cancel()
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+@pytest.mark.parametrize("load_model", [map_weights, open_weights])
+def test_open_file_that_is_overwritten_gives_no_row(cluster, weights_path, load_model, is_lazy):
+    weights_path.write_text("old")
+
+    words = change_file_during_job(
+        cluster, weights_path.parent, load_model, overwrite_file, is_lazy
+    )
+
+    assert words == {"a": "old"}
+
+
+@pytest.mark.parametrize(
+    ("load_model", "change_file"),
+    [(copy_weights, overwrite_file), (map_weights, rename_file), (map_weights, Path.touch)],
+)
+def test_job_continues_if_a_change_does_not_reach_the_model(
+    gated_cluster, tmp_path, weights_path, load_model, change_file
+):
+    weights_path.write_text("old")
+
+    words = change_file_during_job(gated_cluster, tmp_path, load_model, change_file)
+
+    assert words == {"a": "old", "b": "old"}
+
+
+def create_database(path, journal_mode):
+    with closing(sqlite3.connect(path, isolation_level=None)) as database:
+        database.execute(f"pragma journal_mode={journal_mode}")
+        database.execute("create table words as select 'old' as word")
+
+
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+def test_open_database_that_is_updated_gives_no_row(gated_cluster, weights_path, journal_mode):
+    create_database(weights_path, journal_mode)
+
+    with closing(sqlite3.connect(weights_path, isolation_level=None)) as writer:
+        words = change_file_during_job(
+            gated_cluster,
+            weights_path.parent,
+            connect_database,
+            lambda _: writer.execute("update words set word = 'new'"),
+        )
+
+    assert words == {"a": "old"}
+
+
+def test_update_in_the_log_of_a_database_is_refused(gated_cluster, tmp_path, weights_path):
+    def score_row(row):
+        return {"weight": connect_database(weights_path)()}
+
+    run_job = build_runner(gated_cluster, tmp_path / "table")
+    create_database(weights_path, "wal")
+    assert [run_job(score_row, range(count)).committed_count for count in (3, 5)] == [3, 2]
+
+    with closing(sqlite3.connect(weights_path, isolation_level=None)) as writer:
+        writer.execute("update words set word = 'new'")
+        assert_refusal(run_job, score_row, weights_path)
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
+def test_model_in_a_shared_library_is_compared(run_job, tmp_path):
+    class Model:
+        def __init__(self):
+            self.library = ctypes.CDLL(os.path.join(tmp_path, "model.so"))
+
+        def __call__(self, row):
+            return {"weight": self.library.predict()}
+
+    def compile_model(weight):
+        command = ["cc", "-shared", "-x", "c", "-o", tmp_path / "model.so", "-"]
+        subprocess.run(command, input=b"int predict(void) { return %d; }" % weight, check=True)
+
+    compile_model(1)
+    assert [run_job(Model, range(count)).committed_count for count in (3, 5)] == [3, 2]
+    compile_model(2)
+
+    assert_refusal(run_job, Model, tmp_path / "model.so")
