@@ -37,11 +37,9 @@ def gated_cluster():
 
 
 def build_runner(cluster, table_path):
-    """The table stores no caption, so no input can be replayed."""
-
     def run_job(stage, keys, **columns):
         items = [
-            {"input_id": f"clip-{key}", "caption": "text"}
+            {"input_id": f"clip-{key}"}
             | {name: get_value(key) for name, get_value in columns.items()}
             for key in keys
         ]
