@@ -23,7 +23,7 @@ def read_values(path):
 @pytest.mark.parametrize(
     "values",
     [
-        ['"Sunset over the bay', "A dog", 'Vinyl, 12"'],
+        ['"Sunset over the bay', "A dog", '12" vinyl'],
         ['"Quoted"', '"Hello" she said', "A dog"],
         ["A dog", '"Never closed'],
     ],
@@ -44,6 +44,27 @@ def test_quoted_values_may_be_long_and_have_separators(tmp_path, delimiter):
         csv.writer(file, delimiter=delimiter).writerows([["id", "uri", "value"], *rows])
 
     assert read_values(tmp_path / "captions.csv") == values
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'id\tvalue\na\t"Speakers\nAnna\tBen"\n',
+        'id\tvalue\turi\n1\t"Sunset\ta\n2\tVinyl, 12"\ta\n',
+        'id\n"a\nb"\n',
+    ],
+)
+def test_tsv_whose_rows_depend_on_the_reading_is_refused(tmp_path, text):
+    (tmp_path / "captions.tsv").write_text(text)
+
+    with pytest.raises(ManifestError, match=r"row 2: .*looks like another row"):
+        read_values(tmp_path / "captions.tsv")
+
+
+def test_quoted_header_allows_values_that_look_like_rows(tmp_path):
+    (tmp_path / "captions.tsv").write_text('"id"\t"value"\na\t"Speakers\nAnna\tBen"\n')
+
+    assert read_values(tmp_path / "captions.tsv") == ["Speakers\nAnna\tBen"]
 
 
 def test_tsv_that_fits_neither_reading_is_refused(tmp_path):
