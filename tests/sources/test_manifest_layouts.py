@@ -163,3 +163,65 @@ def test_parent_of_a_link_is_that_of_its_target(tmp_path, pattern, path, expecte
     (row,) = read_unique_rows(read_manifest(f"{tmp_path}/{pattern}").source, tmp_path)
 
     assert row["uri"] == f"{tmp_path}/{expected_path}"
+
+
+@pytest.mark.parametrize(
+    "first_file",
+    [
+        "id,start\na,1\n",
+        "id,start\r\na,1\r\n\r\n",
+        "Clips\n\nid,start\na,1\n",
+        "ID\na\n",
+        "id;start\na;1\n",
+        "a,1,2\n",
+        "a,1\nb,2\nc,3\n",
+    ],
+    ids=["narrower", "empty-row", "title", "one-column", "separator", "sorted", "no-header"],
+)
+def test_rows_above_a_header_are_not_skipped_as_titles(tmp_path, first_file):
+    with pytest.raises(ManifestError, match=r"is a header, but row \d above it"):
+        read_rows(tmp_path, {"m.csv": first_file + "id,start,end\nz,3,4\n"})
+
+
+@pytest.mark.parametrize(
+    "titles", ["Clips\n", "Clips,,\nWeek,12,\n", "Clips, week 12, final\n,,\n", "ID\n\n"]
+)
+def test_titles_above_a_header_are_skipped(tmp_path, titles):
+    rows = read_rows(tmp_path, {"m.csv": titles + "id,start,end\nz,3,4\n"})
+
+    assert rows == [{"id": "z", "start": "3", "end": "4"}]
+
+
+@pytest.mark.parametrize("row_count", [1, 5000])
+@pytest.mark.parametrize("header", ["id,end,start", "start,end,ID", "id,start,stop", "x,id,end"])
+def test_repeated_header_with_other_columns_is_refused(tmp_path, header, row_count):
+    text = "id,start,end\n" + "a,1,2\n" * row_count + f"{header}\nb,4,3\n"
+
+    with pytest.raises(ManifestError, match=f"row {row_count + 2} is a header with other columns"):
+        read_rows(tmp_path, {"m.csv": text})
+
+
+@pytest.mark.parametrize(
+    "header", ["id , start_s ", "ID,Start S", '\ufeff"id","start_s"', "id,start_s,,"]
+)
+def test_repeated_header_in_another_spelling_is_no_input(tmp_path, header):
+    rows = read_rows(tmp_path, {"m.csv": f"id,start_s\na,1\n{header}\nb,2\n"})
+
+    assert rows == [{"id": "a", "start_s": "1"}, {"id": "b", "start_s": "2"}]
+
+
+def test_values_may_equal_column_names(tmp_path):
+    text = "id,language,type,text\na,id,text,halo\nid,en,word,x\n"
+
+    assert [row["id"] for row in read_rows(tmp_path, {"m.csv": text})] == ["a", "id"]
+
+
+@pytest.mark.parametrize(
+    ("name", "line"), [("m.txt", "/clips/{}\r\n"), ("m.jsonl", '{{"uri": "/clips/{}"}}\n')]
+)
+def test_joined_files_may_each_have_a_byte_order_mark(tmp_path, name, line):
+    (tmp_path / name).write_text("".join(f"\ufeff{line.format(index)}" for index in range(2)))
+
+    rows = read_unique_rows(ManifestSource([str(tmp_path / name)]), tmp_path)
+
+    assert [row["uri"] for row in rows] == ["/clips/0", "/clips/1"]

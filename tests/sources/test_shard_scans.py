@@ -19,6 +19,7 @@ from headrace.sources.webdataset import load_sample
 from headrace.storage.backends import object_store
 from headrace.storage.range_cache import RangeCache
 from headrace.storage.store import open_store
+from headrace.table.commit.records import decode_object, encode_object
 from headrace.units import GIB, KIB, MIB
 from tests.support.manifests import read_unique_rows
 from tests.support.shards import RangeServer, build_shard, compute_checksums, draw_members
@@ -172,6 +173,19 @@ def test_samples_of_two_shards_with_one_id_are_refused(tmp_path, cache):
         pytest.raises(ManifestError, match=r"/a/b/0' has two URIs"),
     ):
         scan_rows([server.endpoint + path for path in objects], cache, tmp_path)
+
+
+def test_index_of_a_release_that_skipped_samples_is_not_reused(tmp_path, cache):
+    def scan_table():
+        return scan_rows([f"{tmp_path}/*.tar"], cache, tmp_path, table_uri=str(tmp_path / "table"))
+
+    (tmp_path / "0.tar").write_bytes(build_shard(draw_members(5, KIB)))
+    rows, _ = scan_table()
+    [path] = tmp_path.glob("table/_headrace/shard-indexes/*")
+    version = decode_object(path.read_bytes(), dict, "")["version"]
+    path.write_bytes(encode_object({"version": version, "references": {}}))
+
+    assert [scan_table(), scan_table()] == [(rows, 1), (rows, 0)]
 
 
 def test_only_shards_without_a_current_stored_index_are_scanned_again(tmp_path, s3_uri, cache):

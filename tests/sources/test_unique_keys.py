@@ -3,6 +3,7 @@ import random
 import uuid
 from collections import defaultdict
 from contextlib import closing
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -114,3 +115,30 @@ def test_take_skips_duplicates(tmp_path):
     rows = hr.read_manifest(path, id_column="id", unique_by="key").take(5)
 
     assert [row["id"] for row in rows] == [10, 11]
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (pa.array([10**10, 2**53 + 1]), pa.array([1e10, 2.0**53])),
+        (pa.array([2**63, 2**63 + 1], pa.uint64()), pa.array([2.0**63, 2.0**64])),
+        (pa.array(["10000000000", "1"]), pa.array([1e10, 1.5])),
+        (pa.array([Decimal("100.00"), Decimal("10.00")]), pa.array([100, 1])),
+        (pa.array([Decimal("0.00000010"), Decimal("1.5")]), pa.array([1e-7, 1.05])),
+        (pa.array([0, 1], pa.timestamp("us")), pa.array([0, 1], pa.timestamp("ns"))),
+        (
+            pa.array([1500, 1], pa.timestamp("ms", "Europe/Berlin")),
+            pa.array([1_500_000, 1], pa.timestamp("us", "UTC")),
+        ),
+        (pa.array([1, 2], pa.time32("ms")), pa.array([1000, 2], pa.time64("us"))),
+        (pa.array([1, 2], pa.duration("s")), pa.array([1000, 2], pa.duration("ms"))),
+    ],
+    ids=lambda keys: str(keys.type),
+)
+def test_keys_of_two_types_match_only_if_their_values_are_equal(tmp_path, first, second):
+    (directory := tmp_path / "parts").mkdir()
+    for name, keys in {"a": first, "b": second}.items():
+        table = pa.table({"id": [f"{name}0", f"{name}1"], "key": keys})
+        pq.write_table(table, directory / f"{name}.parquet")
+
+    assert find_losers(directory) == [2]

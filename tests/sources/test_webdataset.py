@@ -132,3 +132,36 @@ def test_missing_shard_is_not_the_fault_of_a_sample(tmp_path, is_open):
     path.unlink()
     with pytest.raises(StoreAccessError, match=r"unmounted.*a\.tar"):
         load_sample(row)
+
+
+def build_directory_header(member_type, size_bytes, tar_format=tarfile.USTAR_FORMAT):
+    directory = tarfile.TarInfo("train/")
+    directory.type, directory.size = member_type, size_bytes
+    return directory.tobuf(tar_format)
+
+
+@pytest.mark.parametrize(
+    ("size_bytes", "tar_format"), [(1024, tarfile.USTAR_FORMAT), (1 << 40, tarfile.PAX_FORMAT)]
+)
+def test_size_of_a_directory_hides_no_sample(tmp_path, size_bytes, tar_format):
+    header = build_directory_header(tarfile.DIRTYPE, size_bytes, tar_format)
+    (tmp_path / "a.tar").write_bytes(header + build_shard({"0.cls": b"0", "1.cls": b"1"}))
+
+    assert [sample["cls"] for sample in load_samples(tmp_path / "a.tar", tmp_path)] == [b"0", b"1"]
+
+
+def test_file_with_the_name_of_a_directory_and_a_size_is_refused(tmp_path):
+    header = build_directory_header(tarfile.AREGTYPE, 1024)
+    (tmp_path / "a.tar").write_bytes(header + build_shard({"0.cls": b"0", "1.cls": b"1"}))
+
+    with pytest.raises(ManifestError, match="'train/' has a directory's name and 1024 bytes"):
+        load_samples(tmp_path / "a.tar", tmp_path)
+
+
+def test_bytes_of_a_name_that_are_not_utf8_are_escaped(tmp_path):
+    members = {name.decode(errors="surrogateescape"): b"0" for name in (b"caf\xe8.c", b"caf\xe9.c")}
+    (tmp_path / "a.tar").write_bytes(build_shard(members, tarfile.GNU_FORMAT))
+
+    samples = load_samples(tmp_path / "a.tar", tmp_path)
+
+    assert [sample["__key__"] for sample in samples] == [r"caf\xe8", r"caf\xe9"]

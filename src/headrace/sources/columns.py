@@ -65,7 +65,7 @@ def find_column(names: Collection[str], parameter: str, expected_name: str) -> s
     """Return the one of `names` that is `expected_name`, apart from case and separators."""
     if expected_name in names:
         return expected_name
-    matches = [name for name in names if _normalize_name(name) == _normalize_name(expected_name)]
+    matches = [name for name in names if normalize_name(name) == normalize_name(expected_name)]
     if len(matches) != 1:
         raise (ValueError if matches else _MissingColumnError)(
             f"{'more than one' if matches else 'no'} column matches "
@@ -74,7 +74,7 @@ def find_column(names: Collection[str], parameter: str, expected_name: str) -> s
     return matches[0]
 
 
-def _normalize_name(name: str) -> str:
+def normalize_name(name: str) -> str:
     return re.sub(r"[\s_-]+", "_", name.strip().casefold())
 
 

@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 from pyroaring import BitMap
 
 from headrace.protocol.messages.source import ManifestSource
-from headrace.sources.columns import check_column_names, find_key_columns
+from headrace.sources.columns import check_column_names, find_key_columns, normalize_name
 from headrace.units import MIB
 
 # Tab is first so that it is chosen for a single column, whose values may hold the others.
@@ -22,6 +22,8 @@ HEADER_SEARCH_LINE_COUNT = 30
 BATCH_ROW_COUNT = 4096
 BATCH_CHARACTER_COUNT = 8 * MIB
 MAX_LINE_LENGTH = 16 * MIB
+# More lines with several values, directly above the header, may be a table of another file.
+_MAX_ADJACENT_TITLE_COUNT = 2
 
 # The limit is global. Its default of 128 KiB is less than a transcript.
 csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_LENGTH))
@@ -34,7 +36,7 @@ class LiteralQuotesError(ValueError):
 
 
 class AmbiguousHeaderError(ValueError):
-    """Two lines name the key columns, and either could be the header."""
+    """Two lines could be the header, or the lines above it could be inputs."""
 
 
 class Header(NamedTuple):
@@ -48,20 +50,64 @@ class Header(NamedTuple):
 
 
 def find_header(lines: list[str], source: ManifestSource) -> Header:
-    """Return the row of `lines` that names the id and URI columns, or raise ValueError.
-
-    A title has fewer names than the header. So does a header with unnamed columns, compared with
-    a row that has a key's name as a value.
-    """
+    """Return the row of `lines` that names the id and URI columns, or raise ValueError."""
     rows = [
         row
         for line_index in range(len(lines))
         for delimiter in DELIMITERS
         if (row := _parse_candidate(lines, line_index, delimiter))
     ]
+    header = _select_header(rows, source)
+    rows_above = [row for row in rows if row.line_index < header.line_index and row.names]
+    if row := _find_data_row(rows_above, header, _list_key_names(header, source)):
+        raise AmbiguousHeaderError(
+            f"row {header.line_index + 1} is a header, but row {row.line_index + 1} above it may "
+            "belong to a table. Remove the rows above the header if they are titles, and pass "
+            "files with different columns as separate manifests"
+        )
+    return header
+
+
+def _find_data_row(rows_above: list[Header], header: Header, key_names: list[str]) -> Header | None:
+    """Return one of the nonempty `rows_above` that cannot be skipped as a title."""
+    for row in rows_above:
+        has_key_name = not set(key_names).isdisjoint(map(normalize_name, row.names))
+        if has_key_name and (row.delimiter == header.delimiter or len(row.names) > 1):
+            for later_row in rows_above:
+                if (
+                    later_row.delimiter == row.delimiter
+                    and later_row.line_index >= row.line_index + row.line_count
+                    and len(later_row.names) <= len(row.names)
+                ):
+                    return later_row
+    # An empty row separates a table from the titles above it, whatever their width.
+    rows_by_index = {row.line_index: row for row in rows_above if row.delimiter == header.delimiter}
+    name_count, index, multi_value_count = _count_values(header), header.line_index, 0
+    while row_above := rows_by_index.get(index := index - 1):
+        value_count = _count_values(row_above)
+        multi_value_count += value_count >= min(name_count, 2)
+        if value_count >= name_count > 1 or multi_value_count > _MAX_ADJACENT_TITLE_COUNT:
+            return row_above
+    return None
+
+
+def _count_values(row: Header) -> int:
+    return sum(map(bool, row.names))
+
+
+def _list_key_names(header: Header, source: ManifestSource) -> list[str]:
+    return [normalize_name(name) for name in find_key_columns(header.names, source) if name]
+
+
+def _select_header(rows: list[Header], source: ManifestSource) -> Header:
+    """Return the one of `rows` that names the key columns and is most likely the header.
+
+    A title has fewer names than the header. So does a header with unnamed columns, compared with
+    a row that has a key's name as a value.
+    """
     key_indexes, messages = {}, []
     candidates = []
-    for row in sorted(rows, key=lambda row: -sum(map(bool, row.names))):
+    for row in sorted(rows, key=lambda row: -_count_values(row)):
         try:
             keys = find_key_columns(row.names, source)
         except ValueError as error:
@@ -178,11 +224,17 @@ def parse_delimited(
         csv.QUOTE_MINIMAL if has_quoting else csv.QUOTE_NONE,
         is_padded=not is_quoting_optional,
     )
-    first_row_number = header.line_index + 2
+    first_row_number, key_names = header.line_index + 2, _list_key_names(header, source)
+    key_pattern = "^" + r"[\s_-]+".join(map(re.escape, key_names[0].split("_"))) + "$"
     for rows in group_rows(_read_rows(reader, header, has_quoting and is_quoting_optional)):
         cells = pc.utf8_trim_whitespace(pa.array(list(chain.from_iterable(rows)), pa.string()))
         cell_indices = np.arange(len(cells)).reshape(len(rows), -1)
         has_content = pc.binary_length(cells).to_numpy()[cell_indices].any(axis=1)
+        # Files that were joined with `cat` repeat the header.
+        has_key_name = pc.match_substring_regex(cells, key_pattern, ignore_case=True)
+        for index in np.unique(pc.indices_nonzero(has_key_name).to_numpy() // len(header.names)):
+            if _is_repeated_header(rows[index], first_row_number + index, header, key_names):
+                has_content[index] = False
         row_numbers.update((first_row_number + np.flatnonzero(has_content)).tolist())
         first_row_number += len(rows)
         columns = zip(header.names, cell_indices[has_content].T, strict=True)
@@ -207,28 +259,42 @@ def _read_rows(
     reader: Iterable[list[str]], header: Header, is_quoting_optional: bool
 ) -> Iterator[list[str]]:
     """Yield rows that have as many cells as `header`."""
-    column_count, last_name = len(header.names), header.names[-1]
-    row_number = header.line_index + 2
+    column_count, row_number, ambiguous_number = len(header.names), header.line_index + 2, 0
     try:
         for cells in reader:
             if is_quoting_optional and _has_swallowed_row(cells, column_count):
-                raise csv.Error("a quoted value holds what looks like another row")
+                ambiguous_number = ambiguous_number or row_number
             if len(cells) != column_count:
                 cells = _resize_row(cells, column_count)
-            # Files that were joined with `cat` repeat the header.
-            if cells[-1] == last_name and _is_repeated_header(cells, header):
-                cells = [""] * column_count
             yield cells
             row_number += 1
     except csv.Error as error:
         error_type = LiteralQuotesError if is_quoting_optional else ValueError
         raise error_type(f"row {row_number}: {error}; check its quotes and separators") from None
+    if ambiguous_number:  # Only an error rules out that the quotes enclose values.
+        raise ValueError(
+            f"row {ambiguous_number}: a quoted value holds what looks like another row. If quotes "
+            "enclose values, put the header's names in quotes too; otherwise save the file as CSV"
+        )
 
 
-def _is_repeated_header(cells: list[str], header: Header) -> bool:
-    """With a single name, the row may as well be a value."""
-    names = _trim_cells([cells[0].removeprefix("\ufeff").strip('"'), *cells[1:]])
-    return names == header.names and sum(map(bool, names)) > 1
+def _is_repeated_header(
+    cells: list[str], row_number: int, header: Header, key_names: list[str]
+) -> bool:
+    """Raise ValueError for a header with other columns. A single name may as well be a value."""
+    expected_names, names = (list(map(normalize_name, row)) for row in (header.names, cells))
+    all_names = set(filter(None, expected_names))
+    if len(common_names := all_names.intersection(names)) < 2:
+        return False
+    if names == expected_names:
+        return True
+    has_name_as_key = names[expected_names.index(key_names[0])] in all_names
+    if has_name_as_key or 2 * len(common_names) > len(all_names) or common_names == set(key_names):
+        raise ValueError(
+            f"row {row_number} is a header with other columns or another order than row "
+            f"{header.line_index + 1}; pass files with different columns as separate manifests"
+        )
+    return False
 
 
 def _has_swallowed_row(cells: list[str], column_count: int) -> bool:

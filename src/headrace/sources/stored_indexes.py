@@ -17,11 +17,14 @@ from headrace.table.delta.table_store import TableStore
 
 _DIRECTORY = f"{PROGRESS_DIRECTORY}/shard-indexes"
 _FIRST_FORMAT_VERSION = 4
+# Increment it if a scan finds other samples than before. 0 skipped those after a sized directory.
+_SCAN_VERSION = 1
 
 
 class _StoredIndex(Struct):
     version: tuple[int, str]
     references: dict[str, str]
+    scan_version: int = 0
 
 
 class StoredIndexes:
@@ -54,14 +57,15 @@ class StoredIndexes:
         with suppress(ObjectNotFoundError, TableError):
             if self._store and self.has_index(uri):
                 index = decode_object(self._store.read(path), _StoredIndex, path)
-                return index.references if index.version == version else None
+                if (index.version, index.scan_version) == (version, _SCAN_VERSION):
+                    return index.references
         return None
 
     def write_references(
         self, uri: str, version: tuple[int, str], references: dict[str, str]
     ) -> None:
         if self._store and not self._is_read_only:
-            data = encode_object(_StoredIndex(version, references))
+            data = encode_object(_StoredIndex(version, references, _SCAN_VERSION))
             self._store.put(f"{_DIRECTORY}/{_build_name(uri)}", data)
 
 

@@ -11,9 +11,9 @@ MAX_EXTENDED_HEADER_BYTES = MIB
 
 _END_BLOCK = bytes(BLOCK_BYTES)
 _REGULAR_TYPES = b"0\x007"
-_PAX_TYPE, _LONG_NAME_TYPE = b"xL"
-# Directories, global pax headers, GNU long link names and volume labels.
-_IGNORED_TYPES = b"5gKV"
+_PAX_TYPE, _LONG_NAME_TYPE, _DIRECTORY_TYPE, _LABEL_TYPE = b"xL5V"
+# Global pax headers and GNU long link names.
+_IGNORED_TYPES = b"gK"
 
 
 def iterate_members(file: BinaryIO, offset: int = 0) -> Iterator[tuple[str, int, int]]:
@@ -30,19 +30,24 @@ def iterate_members(file: BinaryIO, offset: int = 0) -> Iterator[tuple[str, int,
         _check_header(header, offset)
         offset += BLOCK_BYTES
         member_type = header[156]
-        size_bytes = _parse_size(header, overrides)
+        size_bytes = _parse_size(header, overrides if member_type in _REGULAR_TYPES else {})
         if member_type in _REGULAR_TYPES:
-            yield _parse_name(header, overrides), offset, size_bytes
+            if (name := _parse_name(header, overrides)).endswith("/") and size_bytes:
+                # Readers disagree on whether data follows.
+                raise ValueError(f"member {name!r} has a directory's name and {size_bytes} bytes")
+            yield name, offset, size_bytes
             overrides = {}
+        elif member_type == _DIRECTORY_TYPE:
+            size_bytes, overrides = 0, {}  # No data follows, whatever its size is.
         elif member_type in (_PAX_TYPE, _LONG_NAME_TYPE):
             if size_bytes > MAX_EXTENDED_HEADER_BYTES:
                 raise ValueError(f"the extended header at byte {offset} has {size_bytes} bytes")
             data = file.read(size_bytes)
             is_pax = member_type == _PAX_TYPE
             overrides |= _parse_pax_records(data) if is_pax else {b"path": data.rstrip(b"\0")}
-        elif member_type in _IGNORED_TYPES:
+        elif member_type == _LABEL_TYPE:
             overrides = {}
-        else:
+        elif member_type not in _IGNORED_TYPES:
             raise ValueError(
                 f"member {_parse_name(header, overrides)!r} is a link or a special file; "
                 "create the shard with tar --dereference --hard-dereference"
@@ -87,7 +92,7 @@ def _parse_name(header: bytes, overrides: dict[bytes, bytes]) -> str:
     name = header[:100].partition(b"\0")[0]
     if header[345] and header[257:263] == b"ustar\0":
         name = header[345:500].partition(b"\0")[0] + b"/" + name
-    return overrides.get(b"path", name).decode()
+    return overrides.get(b"path", name).decode(errors="backslashreplace")
 
 
 def _parse_pax_records(data: bytes) -> dict[bytes, bytes]:

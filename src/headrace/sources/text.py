@@ -96,7 +96,8 @@ def _iterate_lines(file: BinaryIO, uri: str) -> Iterator[str]:
             while line := text.readline(MAX_LINE_LENGTH):
                 if len(line) == MAX_LINE_LENGTH:
                     raise ValueError(f"a line reaches the limit of {MAX_LINE_LENGTH} characters")
-                yield line
+                # Files that were joined with `cat` may each start with a byte-order mark.
+                yield line.lstrip("\ufeff")
         except UnicodeDecodeError:
             raise ValueError('the text is not UTF-8; save it as UTF-8 ("CSV UTF-8")') from None
 

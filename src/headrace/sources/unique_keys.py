@@ -8,6 +8,7 @@ from array import array
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from decimal import Decimal
 from enum import IntEnum
 from functools import partial
 from pathlib import Path
@@ -33,6 +34,7 @@ from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.reading.manifest_progress import read_progress
 
 _THREAD_COUNT = 3
+_NANOSECOND_ZEROS = {"s": "0" * 9, "ms": "0" * 6, "us": "0" * 3, "ns": ""}
 _SCHEMA = pa.schema(
     {
         "key": pa.uint64(),
@@ -139,7 +141,10 @@ def _build_rows(start: int, block: Block, ranked_positions: dict[_Rank, BitMap])
 
 
 def _encode_keys(name: str, values: pa.Array | list[Any]) -> pa.Array:
-    """Return bytes as they are and other values as text, which is how a CSV file has them."""
+    """Return bytes as they are and other values as text, which is how a CSV file has them.
+
+    Equal values have the same text, whatever their type, unit, scale or time zone.
+    """
     if isinstance(values, list):
         return pa.array([_encode_json_key(name, value) for value in values], pa.large_binary())
     if pa.types.is_dictionary(values.type):
@@ -148,15 +153,45 @@ def _encode_keys(name: str, values: pa.Array | list[Any]) -> pa.Array:
         values = pa.array([value and str(value) for value in values.to_pylist()], pa.string())
     if pa.types.is_nested(values.type):
         raise ValueError(f"unique_by={name!r} has type {values.type}; expected single values")
-    if pa.types.is_floating(values.type):  # pandas stores a missing number as NaN.
-        values = values.cast(pa.float64())
-        values = pc.if_else(pc.is_nan(values), None, pc.add(values, 0.0))
+    if pa.types.is_floating(values.type):
+        values = _format_floats(values.cast(pa.float64()))
+    elif pa.types.is_decimal(values.type):
+        values = _remove_trailing_zeros(_expand_exponents(values))
+    elif pa.types.is_duration(values.type):
+        nanoseconds = rf"\1{_NANOSECOND_ZEROS[values.type.unit]}"
+        values = pc.replace_substring_regex(values.cast(pa.string()), "^(-?[1-9].*)", nanoseconds)
+    elif pa.types.is_timestamp(values.type) or pa.types.is_time(values.type):
+        if pa.types.is_timestamp(values.type) and values.type.tz:
+            values = values.cast(pa.timestamp(values.type.unit, "UTC"))
+        values = _remove_trailing_zeros(values.cast(pa.string()))
     is_binary = pa.types.is_fixed_size_binary(values.type) or values.type in (
         pa.binary(),
         pa.large_binary(),
         pa.binary_view(),
     )
     return (values if is_binary else values.cast(pa.large_string())).cast(pa.large_binary())
+
+
+def _format_floats(values: pa.Array) -> pa.Array:
+    values = pc.if_else(pc.is_nan(values), None, values)  # pandas stores a missing number as NaN.
+    is_integer = pc.and_(pc.equal(values, pc.trunc(values)), pc.less(pc.abs(values), 2.0**63))
+    integers = pc.if_else(is_integer, values, None).cast(pa.int64()).cast(pa.string())
+    return pc.coalesce(integers, _expand_exponents(pc.if_else(is_integer, None, values)))
+
+
+def _expand_exponents(numbers: pa.Array) -> pa.Array:
+    """Return `numbers` as text in positional notation."""
+    texts = numbers.cast(pa.string())
+    has_exponent = pc.match_substring(texts, "e", ignore_case=True).fill_null(False)
+    expanded_texts = [
+        str(int(number)) if number == int(number) else format(Decimal(str(number)), "f")
+        for number in numbers.filter(has_exponent).to_pylist()
+    ]
+    return pc.replace_with_mask(texts, has_exponent, pa.array(expanded_texts, pa.string()))
+
+
+def _remove_trailing_zeros(texts: pa.Array) -> pa.Array:
+    return pc.replace_substring_regex(texts, r"(?:(\.\d*[1-9])|\.)0*(Z?)$", r"\1\2")
 
 
 def _encode_json_key(name: str, value: object) -> bytes | None:
