@@ -286,7 +286,8 @@ def test_orphan_collection_keeps_the_files_of_a_recreated_table(tmp_path, monkey
         return list_objects(store, prefix, **options)
 
     monkeypatch.setattr(LocalStore, "list_objects", recreate_table_first)
-    stale.finish()
+    with pytest.raises(TableError, match="has disappeared"):
+        stale.finish()
 
     assert_outcomes(tmp_path, [0])
 

@@ -19,6 +19,7 @@ from headrace.table.commit import error_table, record_chain
 from headrace.table.commit.committer import Progress, Totals
 from headrace.table.commit.job_marker import build_marker_path
 from headrace.table.delta.actions import build_schema_string
+from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.reading.inspection import TableSnapshot
 from tests.support.table_jobs import (
     SCHEMA,
@@ -119,6 +120,7 @@ def test_pruning_keeps_all_ids_for_another_manifest(tmp_path, monkeypatch, limit
         bundle = write_bundle(tmp_path, 1, [position], rows=[])
         committer.commit([bundle], [build_error(100 + position)])
     committer.finish()
+    vacuum_table(tmp_path)
     assert len(list(tmp_path.glob("_headrace/*.record"))) <= 5
 
     other = open_committer(tmp_path, job_id="other", manifest_fingerprint="b")
