@@ -47,7 +47,7 @@ stood for other archives: a deletion left its rows, and a job stored an input tw
 **A job and then a deletion.** The same test copied `_data/` before a job, and `_headrace/` after a following deletion. The deleted input counted as an unlisted loss of the missing file,
 so every job failed. The inputs of deletions that are about to be repeated no longer count.
 
-**Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. A prototype that continued from the newest
+**Not repaired** at first ([later fix](lost-writes.md)). A copy whose `_headrace/` is older than its logs stayed refused, because the pipelines and versions of the newer rows are unknown. A prototype that continued from the newest
 existing record repaired appended inputs. But it kept the rows of another input version and of another pipeline as current, and `verify` passed. Recomputing all inputs of the newer
 files would also discard outputs whose records are only late or briefly unavailable.
 Only `verify` finds a missing

@@ -53,6 +53,7 @@ from headrace.table.delta.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.delta.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
 from headrace.table.delta.table_store import delete_garbage
 from headrace.table.maintenance.rewrite_pools import RewriteCache, RewritePool
+from headrace.table.repair.missing_files import check_exists
 from headrace.table.schema.conflicts import list_conflicts, replace_type
 from headrace.table.schema.table_schema import (
     apply_declaration,
@@ -445,10 +446,15 @@ class TableCommitter:
         return len(commit_deletion(self._table, self._job_id, input_ids))
 
     def finish(self) -> None:
-        """Make the final commit unless `commit` has, and wait for overdue checkpoints."""
+        """Make the final commit unless `commit` has, and wait for overdue checkpoints.
+
+        Raises:
+            TableError: The store has lost that commit since.
+        """
         if not self.has_finished:
             self.commit([], [], is_final=True)
         self._table.upkeep.wait_for_checkpoints()
+        self._table.check_last_commit()
 
     def check_not_fenced(self) -> None:
         self._table.check_not_fenced()
@@ -632,7 +638,7 @@ class TableCommitter:
             if table.chain.has_staged_state:
                 table.commit_draft("UPDATE INDEX", lambda: Draft(Change(job_id=self._job_id)))
             self.has_foreign_changes = self.progress is None
-        delete_garbage([partial(self._delete_orphans, snapshot), table.chain.prune_objects])
+        delete_garbage([partial(self._delete_orphans, snapshot), table.prune_records])
 
     def _delete_orphans(self, snapshot: LogState) -> None:
         """Delete this generation's data files that neither a record nor `snapshot` names.
@@ -643,12 +649,26 @@ class TableCommitter:
         epochs = range(chain.summary.collected_epoch + 1, self.epoch + 1)
         objects = store.list_objects(DATA_DIRECTORY, start_after=build_data_prefix(epochs[0]))
         orphans = {info.path for info in objects if (parse_data_epoch(info.path) or 0) in epochs}
+        self._check_files_exist(snapshot, epochs, orphans)
         orphans.difference_update(snapshot.file_actions, chain.iterate_file_paths())
         if orphans:
             orphans.difference_update(snapshot.iterate_active_paths())
             # This read fails if the listing was of a new table at the same URI.
             chain.read_record(chain.head_id)
             store.delete(sorted(orphans))
+
+    def _check_files_exist(self, snapshot: LogState, epochs: range, listed_paths: set[str]) -> None:
+        """Raise `TableError` if the store has lost a live file of `epochs` since its commit."""
+        store = self._table.store
+        unlisted_paths = {
+            path
+            for path in snapshot.iterate_active_paths()
+            if path not in listed_paths and (parse_data_epoch(path) or 0) in epochs
+        }
+        if unlisted_paths:  # A later commit may have replaced them, and a vacuum deleted them.
+            for path in load_snapshot(store, is_columnar=True).iterate_active_paths():
+                if path in unlisted_paths and not check_exists(store, path):
+                    raise self._table.build_loss_error(path)
 
 
 def check_pipeline(

@@ -66,6 +66,7 @@ def delete_outcomes(
         stored_ids = list(dict.fromkeys([*matches.values(), *table.unapplied_deletion_ids]))
         deleted_ids = commit_deletion(table, job_id, stored_ids, is_final=True)
         table.upkeep.wait_for_checkpoints()
+        table.check_last_commit()
     return {text for text in input_ids if matches[text] in deleted_ids}
 
 

@@ -23,7 +23,7 @@ from headrace.table.delta.actions import (
 )
 from headrace.table.delta.constraints import check_constraints
 from headrace.table.delta.delta_log import FILE_COLUMNS, DeltaLog
-from headrace.table.delta.layout import ERROR_TABLE_DIRECTORY, build_data_path
+from headrace.table.delta.layout import ERROR_TABLE_DIRECTORY, build_data_path, parse_data_epoch
 from headrace.table.delta.table_store import TableStore
 
 ErrorRow = dict[str, Any]
@@ -84,6 +84,14 @@ class ErrorTable:
         columns = self._load_id_columns().values()
         row_count = sum(len(column.input_ids) for column in columns)
         return row_count, reduce(xor, (column.digest for column in columns), 0)
+
+    def list_ids_since(self, epoch: int) -> list[str]:
+        """Return the distinct ids in the files of `epoch`, later epochs and other programs."""
+        input_ids: set[str] = set()
+        for path, column in self._load_id_columns().items():
+            if (parse_data_epoch(path) or epoch) >= epoch:
+                input_ids.update(filter(None, column.input_ids.to_pylist()))
+        return sorted(input_ids)
 
     def create_if_absent(self) -> None:
         while self.log.state.metadata is None:

@@ -51,6 +51,12 @@ def take_ticket(store: TableStore, job_id: str, *, must_exist: bool = False) -> 
             return number, ticket.first_unfinished < number
 
 
+def check_tickets(store: TableStore) -> None:
+    """Raise `TableError` if `take_ticket` would. This writes nothing."""
+    writer = _load_writer(store)
+    _find_first_unfinished(store, writer, _find_last_ticket(store, writer.ticket))
+
+
 def wait_for_table(
     store: TableStore,
     job_id: str,

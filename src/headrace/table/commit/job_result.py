@@ -144,7 +144,9 @@ def _is_table_complete(store: TableStore, result: _Result) -> bool:
     if snapshot.version < result.log_version or _has_diverged(log, result):
         return False
     error_table.log.refresh()
-    epoch = load_chain(store, log, error_table.record_id).summary.collected_epoch
+    if (chain := load_chain(store, log, error_table.record_id)).lost_record_id:
+        return False
+    epoch = chain.summary.collected_epoch
     states = {"": snapshot, error_table.log.prefix: error_table.log.state}
     return not any(find_missing_files(store, *item, epoch) for item in states.items())
 

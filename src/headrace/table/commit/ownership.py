@@ -6,7 +6,6 @@ Modules that import pyarrow are imported on first use, which a job that only app
 import logging
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Set
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,7 +15,7 @@ from typing import TYPE_CHECKING, TypeVar
 from msgspec.structs import replace
 
 from headrace.errors import FencedError, TableError
-from headrace.protocol.messages.outcome import DataFile, pack_input_ids, unpack_input_ids
+from headrace.protocol.messages.outcome import DataFile, pack_input_ids
 from headrace.protocol.messages.rewrite import RewriteResult, RewriteTask
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.commit.job_marker import Marker, read_marker, write_marker
@@ -33,7 +32,7 @@ from headrace.table.commit.record_chain import (
     RecordChain,
     find_last_epoch,
     load_chain,
-    load_later_chain,
+    prune_unlogged_objects,
 )
 from headrace.table.commit.records import (
     DELETION_TRANSACTION,
@@ -42,7 +41,6 @@ from headrace.table.commit.records import (
     REPLACEMENT_COUNT_PROPERTY,
     Change,
     IndexEntry,
-    Outcome,
     compute_file_digest,
     count_added_outputs,
     count_replacements,
@@ -68,7 +66,7 @@ from headrace.table.maintenance.rewrite_pools import RewriteCache, RewritePool, 
 from headrace.table.maintenance.upkeep import Upkeep
 from headrace.table.repair.missing_files import (
     MISSING_FILE_REMEDY,
-    select_deleted_ids,
+    list_unapplied_deletions,
     try_remove_missing_files,
 )
 from headrace.table.schema.table_schema import ENGINE_COLUMNS, get_declaration
@@ -137,7 +135,9 @@ class OwnedTable:
         self.upkeep = Upkeep(self.store, [self.log, self.error_table.log], self.scratch_directory)
         chain = None
         if self.log.state.version >= 0:
-            chain = load_chain(self.store, self.log, self.error_table.record_id)
+            chain = load_chain(
+                self.store, self.log, self.error_table.record_id, checks_archives=True
+            )
         version = self.log.state.version
 
         def take_ownership() -> None:
@@ -162,10 +162,12 @@ class OwnedTable:
             [self.error_table.create_if_absent, take_ownership, table.delete_probe, *repairs]
         )
         self.epoch = self._writer.epoch
-        # The nonce of this owner's last log entry.
-        self._nonce = self.log.state.nonce
+        # The nonce and the version of this owner's last log entry.
+        self._nonce, self._entry_version = self.log.state.nonce, self.log.state.version
         if self.log.state.version > version + 1:
-            chain = load_chain(self.store, self.log, self.error_table.record_id)
+            chain = load_chain(
+                self.store, self.log, self.error_table.record_id, checks_archives=True
+            )
             self._check_ownership()
         self.chain = chain or RecordChain(self.store, self.log, 0)
         self.chain.begin_epoch(self.epoch)
@@ -174,7 +176,9 @@ class OwnedTable:
         self.unapplied_deletion_ids: list[str] = []
         if self.log.state.version > 0:
             self.error_table.log.refresh()  # The previous owner wrote it until it was fenced.
-            self.unapplied_deletion_ids = self.retry_on_missing_object(self._list_deleted_ids)
+            self.unapplied_deletion_ids = self.retry_on_missing_object(
+                partial(list_unapplied_deletions, self.store, self.log, self.chain)
+            )
             self._needs_file_check = read_manifest is not None
             if is_resuming := self._is_resuming(job_id):
                 self._read_manifest = tuple  # The check comes too late to process any input again.
@@ -186,6 +190,8 @@ class OwnedTable:
             self.upkeep.update_lagging_index(self.chain)
             if not is_resuming:
                 self.retry_on_missing_object(self._reconcile_files)
+            if self.chain.lost_record_id:
+                self.retry_on_missing_object(self._stage_unrecorded_errors)
 
     def commit_draft(self, operation: str, build_draft: Callable[[], Draft]) -> None:
         """Commit atomically. `build_draft` runs again whenever another program commits first.
@@ -302,6 +308,25 @@ class OwnedTable:
                     )
                     raise TableError(message) from error
 
+    def prune_records(self) -> None:
+        prune_unlogged_objects(self.store, self.log, self.chain)
+
+    def check_last_commit(self) -> None:
+        """Raise `TableError` if the store has lost this owner's last commit, or a record."""
+        paths = self.chain.list_missing_objects()
+        self.log.check_has_entry(self._entry_version, self._nonce)
+        if paths:
+            (log := DeltaLog(self.store)).refresh()
+            # After a later commit, a vacuum may have pruned them.
+            if log.state.transactions.get(RECORD_ID_TRANSACTION) == self.chain.head_id:
+                raise self.build_loss_error(paths[0])
+
+    def build_loss_error(self, path: str) -> TableError:
+        return TableError(
+            f"{path} has disappeared from {self.log.display_uri}: it was deleted, or the store "
+            "lost an acknowledged write. Run the job again to resume."
+        )
+
     def close(self) -> None:
         """Stop the background processes. This does not access the store."""
         self.upkeep.close()
@@ -345,23 +370,20 @@ class OwnedTable:
         summary, head_id = self.chain.summary, self.chain.head_id
         return (
             summary.job_id == job_id
+            and not self.chain.lost_record_id
             and summary.file_digest is not None
             and summary.final_epoch < get_record_epoch(head_id)
             and self.log.state.transactions.get(RECORD_ID_TRANSACTION) == head_id
         )
 
-    def _list_deleted_ids(self) -> list[str]:
-        """Return the inputs that the records have deleted, if those are newer than the log."""
-        chain = load_later_chain(self.store, self.log, self.chain.head_id) or self.chain
-        if not 0 < self.log.state.transactions.get(RECORD_ID_TRANSACTION, 0) < chain.head_id:
-            return []
-        input_ids = {
-            input_id
-            for entry in chain.iterate_entries()
-            if entry.outcome == Outcome.NONE
-            for input_id in unpack_input_ids(entry.packed_input_ids)
-        }
-        return select_deleted_ids(self.store, chain, sorted(input_ids)) if input_ids else []
+    def _stage_unrecorded_errors(self) -> None:
+        from headrace.table.repair.lost_records import stage_unrecorded_errors
+
+        stage_unrecorded_errors(self.store, self.chain, self.error_table, self.scratch_directory)
+        self._add_notice(
+            f"{PROGRESS_DIRECTORY} lacked the records of the last commits, whose inputs therefore "
+            "have no valid outcome"
+        )
 
     def _add_notice(self, text: str) -> None:
         logger.warning("%s: %s", self.log.display_uri, text)
@@ -406,12 +428,9 @@ class OwnedTable:
         if change.replaced_ids:
             check_removal_allowed(self.error_table.log)
         self._is_commit_unresolved = True
-        checks: list[Callable[[], None]] = [self.log.check_not_rolled_back]
-        checks += [partial(self._check_file_exists, path) for path in change.file_paths]
-        with ThreadPoolExecutor(1) as pool, self._detect_fencing():
-            store_check = pool.submit(run_concurrently, checks, thread_count=64)
+        with self._detect_fencing():
             record_id, record = self.chain.write_record(change)
-            store_check.result()
+            self._check_no_lost_writes(record_id, change)
         summary, version = self.chain.summary, self.log.state.version
         output_count = summary.table_totals.committed_count + count_added_outputs(summary, change)
         if change.entries or change.errors or change.is_final:
@@ -433,6 +452,7 @@ class OwnedTable:
             self._is_commit_unresolved = False
             return False
         self._nonce, self._is_commit_unresolved = self.log.state.nonce, False
+        self._entry_version = version + 1
         if (
             (file_log := self._file_log)
             and file_log.state.version == version
@@ -441,7 +461,7 @@ class OwnedTable:
             file_log.apply_entry(actions)
         self._publish_errors()
         if replaces_chain:
-            delete_garbage([self.chain.prune_objects])
+            delete_garbage([self.prune_records])
         self.upkeep.start_due_tasks(self.chain)
         return True
 
@@ -449,14 +469,22 @@ class OwnedTable:
         publish = partial(self.error_table.publish_changes, self.chain.changes, self.epoch)
         self.retry_on_missing_object(publish)
 
+    def _check_no_lost_writes(self, record_id: int, change: Change) -> None:
+        """This follows the record's write, which may have waited for the store to restart."""
+        paths = [*change.file_paths, *self.chain.uncommitted_paths]
+        checks: list[Callable[[], None]] = [self.log.check_not_rolled_back]
+        checks += [partial(self._check_file_exists, path) for path in paths]
+        try:
+            run_concurrently(checks, thread_count=64)
+        except TableError:
+            delete_garbage([partial(self.chain.discard_record, record_id)])
+            raise
+
     def _check_file_exists(self, path: str) -> None:
         try:
             self.store.stat(path)
         except ObjectNotFoundError as error:
-            raise TableError(
-                f"{path} has disappeared from {self.log.display_uri} before its commit: it was "
-                "deleted, or the store lost an acknowledged write. Run the job again to resume."
-            ) from error
+            raise self.build_loss_error(path) from error
 
     def check_not_fenced(self) -> None:
         """Raise what the next commit would raise if a newer job owns the table."""

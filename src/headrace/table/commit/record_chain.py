@@ -1,6 +1,7 @@
 """The committed records of a table: a snapshot, the changes since, and archives of the index."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -42,15 +43,20 @@ class RecordChain:
     """The state after the record `head_id`, which is 0 for a table without records.
 
     `update_summary` and `stage_entries` take effect in memory at once, and become durable together
-    with the next record. Reads raise `ObjectNotFoundError` if a later commit has pruned the object.
+    with the next record. Reads raise `ObjectNotFoundError` if the object has been pruned since.
     """
 
     def __init__(self, store: TableStore, log: DeltaLog, head_id: int) -> None:
         self.summary = Summary(file_digest=0, has_checked_deletions=True)
         self.head_id = head_id
+        self.parent_id = 0
         # The changes that are not in an archive, by record id, in commit order.
         self.changes: dict[int, Change] = {}
         self.has_staged_state = False
+        # A later record that one of the logs names and the store lacks, until the next commit.
+        self.lost_record_id = 0
+        # The objects that have been written since the head was committed.
+        self.uncommitted_paths: list[str] = []
         self.table_id = log.get_metadata().id
         self._store = store
         self._path_prefix = _build_path_prefix(log)
@@ -74,6 +80,15 @@ class RecordChain:
 
     def read_record(self, record_id: int) -> Record:
         return self._read_object(record_id, "record", Record)
+
+    def check_not_behind(self) -> None:
+        """Raise `TableError` if the logs have commits that the chain does not describe."""
+        if self.lost_record_id:
+            raise TableError(
+                f"{self._store.display_uri} is incomplete: record {self.lost_record_id:x} is not "
+                f"in {PROGRESS_DIRECTORY}. If it is a copy, copy that directory again. Otherwise "
+                "run a job, which processes the inputs of the commits without a record again."
+            )
 
     def begin_epoch(self, epoch: int) -> None:
         """Give new objects the ids of `epoch`."""
@@ -127,11 +142,17 @@ class RecordChain:
         record = Record(change, base=list(self.changes) or self.summary, parent_id=self.head_id)
         return self._write_objects({"record": record}), record
 
+    def discard_record(self, record_id: int) -> None:
+        """Delete a record of `write_record` for which no log entry has been attempted."""
+        self._store.delete([self._build_path(record_id, "record")])
+
     def apply_record(self, record_id: int, record: Record) -> None:
         """Advance the chain by a committed `record`."""
         if isinstance(record.base, Summary):
             self.summary, self.changes, self._size_bytes = record.base, {}, 0
         self.head_id, self.has_staged_state = record_id, False
+        self.parent_id = record.parent_id or 0
+        self.lost_record_id, self.uncommitted_paths = 0, []
         change = self.changes[record_id] = record.change
         apply_change(self.summary, record_id, change)
         self._size_bytes += sum(map(_estimate_size, change.entries))
@@ -160,24 +181,33 @@ class RecordChain:
             yield from self._read_object(archive_id, "files", list[str])
         yield from self._get_file_paths()
 
-    def prune_objects(self) -> None:
+    def prune_objects(self, oldest: "RecordChain | None" = None) -> None:
         """Delete the objects that precede the head and that it does not refer to.
 
-        This is safe even after fencing: every later chain descends from this one, and the objects
-        that it adds have higher ids.
+        What the chains from the ancestor `oldest` onward refer to stays as well. This is safe even
+        after fencing: every later chain descends from this one, and the objects that it adds have
+        higher ids.
         """
         if self.has_staged_state:
             return  # The committed head still refers to the records that were archived.
-        referenced_paths = {
+        oldest = oldest or self
+        head_path = self._build_path(oldest.head_id, "record")
+        paths = _list_paths(self._store) - self._list_used_paths() - oldest._list_used_paths()
+        unused_paths = {path for path in paths if self._path_prefix < path < head_path}
+        self._store.delete(sorted(unused_paths.union(oldest.list_unused_inputs(paths))))
+
+    def list_missing_objects(self) -> list[str]:
+        """Return the records and index archives of the chain that the store lacks."""
+        paths = self._list_used_paths() - _list_paths(self._store)
+        return sorted(path for path in paths if path.endswith((".record", ".ids")))
+
+    def _list_used_paths(self) -> set[str]:
+        return {
             self.stored_inputs_path,
             *(self._build_path(record_id, "record") for record_id in self.changes),
             *(self._build_path(archive_id, "ids") for archive_id in self.summary.archive_ids),
             *(self._build_path(archive_id, "files") for archive_id in self._get_file_archive_ids()),
         }
-        head_path = self._build_path(self.head_id, "record")
-        paths = _list_paths(self._store)
-        unused_paths = {p for p in paths - referenced_paths if self._path_prefix < p < head_path}
-        self._store.delete(sorted(unused_paths.union(self.list_unused_inputs(paths))))
 
     def _archive_changes(self) -> None:
         archive_ids = self.summary.archive_ids
@@ -201,6 +231,7 @@ class RecordChain:
 
     def _put_once(self, path: str, data: bytes) -> None:
         """Never overwrite, because two jobs can share an epoch if the log has lost the first."""
+        self.uncommitted_paths.append(path)
         if not self._store.put_if_absent(path, data):
             with suppress(ObjectNotFoundError):
                 if self._store.read(path) == data:
@@ -234,19 +265,25 @@ class RecordChain:
         return f"{self._path_prefix}{record_id:016x}.{kind}"
 
 
-def load_chain(store: TableStore, log: DeltaLog, min_head_id: int = 0) -> RecordChain:
-    """Return the chain that `log` points to, advancing `log` if a later commit has pruned it.
+def load_chain(
+    store: TableStore, log: DeltaLog, min_head_id: int = 0, *, checks_archives: bool = False
+) -> RecordChain:
+    """Return the chain that `log` points to, advancing `log` if it has been pruned since.
 
-    If the log has lost its pointer, or that is below `min_head_id`, the chain is recovered.
+    If the log has lost its pointer, or that is below `min_head_id` or names a missing record, the
+    chain is recovered. With `checks_archives`, it also is if an archive of the index is missing.
+    A caller that trusts the index must call `check_not_behind`.
 
     Raises:
-        TableError: Records are missing.
+        TableError: The store has no complete chain.
     """
     while True:
         head_id = log.state.transactions.get(RECORD_ID_TRANSACTION, 0)
         if head_id >= max(min_head_id, 1):
             with suppress(ObjectNotFoundError):
-                return RecordChain(store, log, head_id)
+                chain = RecordChain(store, log, head_id)
+                if not (checks_archives and chain.list_missing_objects()):
+                    return chain
         try:
             result: RecordChain | Exception = _recover_chain(store, log, max(head_id, min_head_id))
         except ObjectNotFoundError as error:
@@ -256,28 +293,48 @@ def load_chain(store: TableStore, log: DeltaLog, min_head_id: int = 0) -> Record
             if isinstance(result, Exception):
                 raise TableError(
                     f"{log.display_uri} is incomplete: {result}. If it is a copy, copy "
-                    f"{PROGRESS_DIRECTORY} again: it must not be older than the logs."
+                    f"{PROGRESS_DIRECTORY} again."
                 ) from result
             return result
 
 
+def prune_unlogged_objects(store: TableStore, log: DeltaLog, chain: RecordChain) -> None:
+    """Delete the objects that no version in `log` refers to, after log cleanup.
+
+    A copy of the table that is in progress needs the chains that were current when it began.
+    """
+    versions = log.list_files(0).entry_versions
+    if 0 in versions:
+        return
+    with suppress(ObjectNotFoundError):  # A vacuum has pruned more, or cleanup has advanced.
+        if record_id := log.find_first_transaction(versions, RECORD_ID_TRANSACTION):
+            # The versions before that entry refer to the parent.
+            record_id = chain.read_record(record_id).parent_id or record_id
+            base = chain.read_record(record_id).base
+            snapshot_id = base[0] if isinstance(base, list) else record_id
+            chain.prune_objects(RecordChain(store, log, snapshot_id))
+
+
 def _recover_chain(store: TableStore, log: DeltaLog, min_head_id: int) -> RecordChain:
-    """Return the chain of the newest record in the store, or its parent's if it is uncommitted.
+    """Return the newest complete chain in the store, or its parent if its head is uncommitted.
 
     Once the remove actions that decide this have expired, a wrong choice is possible. It looks like
     a change by another program, which reconciliation repairs.
     """
-    objects = _list_objects(store, log)
-    record_ids = [object_id for object_id, kind in objects if kind == "record"]
-    head_id = max(record_ids, default=0)
-    if head_id < min_head_id:
-        raise ObjectNotFoundError(f"record {min_head_id:x} is not in {PROGRESS_DIRECTORY}")
-    chain = RecordChain(store, log, head_id)
-    if head_id > min_head_id:
-        head = chain.read_record(head_id)
-        if head.parent_id in record_ids and not _has_left_trace(head.change, load_snapshot(store)):
-            chain = RecordChain(store, log, head.parent_id or 0)
-    chain.last_object_id = max(objects)[0] if objects else 0
+    ids = _list_object_ids(store, log)
+    chain = next(_iterate_complete_chains(store, log, ids, 0), None)
+    if chain is None:
+        if missing_id := max([min_head_id, *ids["record"]]):
+            raise ObjectNotFoundError(
+                f"record {missing_id:x}, or an object that it names, is not in {PROGRESS_DIRECTORY}"
+            )
+        chain = RecordChain(store, log, 0)
+    elif chain.head_id != min_head_id and chain.head_id not in ids["committed"]:
+        change = chain.changes[chain.head_id]
+        if chain.parent_id in ids["record"] and not _has_left_trace(change, load_snapshot(store)):
+            chain = RecordChain(store, log, chain.parent_id)
+    chain.last_object_id = max(set.union({min_head_id}, *ids.values()))
+    chain.lost_record_id = min_head_id if chain.head_id < min_head_id else 0
     return chain
 
 
@@ -285,19 +342,34 @@ def load_later_chain(store: TableStore, log: DeltaLog, head_id: int) -> RecordCh
     """Return the newest chain after `head_id` that the records alone prove to be committed.
 
     There is one in a copy whose records are newer than its log. A record is committed if it is
-    marked so, if it is another's parent, or if its commit has pruned its parent.
+    marked so, if it is another's parent, or if its parent has been pruned.
     """
-    objects = _list_objects(store, log)
-    record_ids = {object_id for object_id, kind in objects if kind == "record"}
-    committed_ids = {object_id for object_id, kind in objects if kind == "committed"}
-    for record_id in sorted((item for item in record_ids if item > head_id), reverse=True):
-        with suppress(ObjectNotFoundError):  # The original pruned it during the copy.
-            chain = RecordChain(store, log, record_id)
-            parent_id = chain.read_record(record_id).parent_id or 0
-            if record_id in committed_ids or (parent_id > head_id and parent_id not in record_ids):
-                return chain
-            committed_ids.add(parent_id)
+    ids = _list_object_ids(store, log)
+    for chain in _iterate_complete_chains(store, log, ids, head_id):
+        parent_id = chain.parent_id
+        if chain.head_id in ids["committed"] or (
+            parent_id > head_id and parent_id not in ids["record"]
+        ):
+            return chain
+        ids["committed"].add(parent_id)
     return None
+
+
+def _iterate_complete_chains(
+    store: TableStore, log: DeltaLog, ids: dict[str, set[int]], after_id: int
+) -> Iterator[RecordChain]:
+    """Yield the chains after `after_id` whose records and archives exist, the newest first.
+
+    A copy has incomplete ones, and so has a store that lost its last writes during a job.
+    """
+    read_record = RecordChain(store, log, 0).read_record
+    for record_id in sorted((item for item in ids["record"] if item > after_id), reverse=True):
+        with suppress(ObjectNotFoundError):  # It has been pruned since the listing.
+            base = read_record(record_id).base
+            if isinstance(base, Summary) or ids["record"].issuperset(base):
+                chain = RecordChain(store, log, record_id)
+                if ids["ids"].issuperset(chain.summary.archive_ids):
+                    yield chain
 
 
 def find_last_epoch(store: TableStore, log: DeltaLog) -> int:
@@ -315,11 +387,13 @@ def _list_paths(store: TableStore) -> set[str]:
     return {f"{PROGRESS_DIRECTORY}/{name}" for name in store.list_names(PROGRESS_DIRECTORY)}
 
 
-def _list_objects(store: TableStore, log: DeltaLog) -> list[tuple[int, str]]:
-    """Return the id and the kind of each record and archive in the store."""
+def _list_object_ids(store: TableStore, log: DeltaLog) -> dict[str, set[int]]:
+    """Return the ids of the objects in the store, by `ObjectKind`."""
     pattern = re.compile(re.escape(_build_path_prefix(log)) + r"([0-9a-f]{16})\.(\w+)")
-    matches = map(pattern.fullmatch, _list_paths(store))
-    return [(int(match[1], 16), match[2]) for match in matches if match]
+    ids = defaultdict(set)
+    for match in filter(None, map(pattern.fullmatch, _list_paths(store))):
+        ids[match[2]].add(int(match[1], 16))
+    return ids
 
 
 def _has_left_trace(change: Change, snapshot: LogState) -> bool:

@@ -69,11 +69,11 @@ def _checkpoint_and_clean(table_uri: str) -> None:
     retention_ms = read_retention_ms(configuration, LOG_RETENTION_PROPERTY, store.display_uri)
     cutoff_s, paths = (get_timestamp_ms() - retention_ms) / 1000, set(listing.paths)
     recent_versions = (
-        _parse_version(info.path)
+        _parse_version(info.path) - 1
         for info in store.list_objects(LOG_DIRECTORY)
         if info.path in paths and info.modified_s > cutoff_s
     )
-    # Every recent version stays readable.
+    # Every version that was current since the cutoff stays readable, also for a copy in progress.
     first_version = min(recent_versions, default=_parse_version(listing.paths[-1]))
     checkpoint_version = list_log(store, first_version).checkpoint_version
     store.delete([path for path in listing.paths if _parse_version(path) < checkpoint_version])

@@ -200,10 +200,14 @@ class DeltaLog:
             self._build_path(version), entry, self.check_not_rolled_back
         ):
             self.refresh()
-        elif not self._is_head(version):
-            self.reload()
-        else:
+        elif self._is_head(listing := self.list_files(max(version - 1, 0)), version):
             self.apply_entry(actions)
+        else:
+            if version and listing == LogListing([version]):
+                # The store has lost the predecessor, and no reader could pass the gap.
+                self._store.delete(listing.paths)
+                self.check_not_rolled_back()
+            self.reload()
         return self.state.transactions.get(self._nonce_transaction) == nonce
 
     def apply_entry(self, actions: list[Action]) -> None:
@@ -219,11 +223,22 @@ class DeltaLog:
         """
         version = self.state.version
         if version >= 0 and self.list_files(version) == LogListing():
-            raise TableError(
-                f"version {version} of the log of {self.display_uri} has disappeared: "
-                "entries were deleted, or the store lost an acknowledged write. Run the job "
-                "again to resume from what remains, then check it with `headrace verify`."
-            )
+            raise self._build_rollback_error(version)
+
+    def check_has_entry(self, version: int, nonce: int | None) -> None:
+        """Raise `TableError` unless the entry `version` has `nonce`, or a checkpoint covers it."""
+        with suppress(ObjectNotFoundError):
+            if self.find_first_transaction([version], self._nonce_transaction) == nonce:
+                return
+        if self.list_files(version).checkpoint_version < version:
+            raise self._build_rollback_error(version)
+
+    def _build_rollback_error(self, version: int) -> TableError:
+        return TableError(
+            f"version {version} of the log of {self.display_uri} has disappeared: "
+            "entries were deleted, or the store lost an acknowledged write. Run the job "
+            "again to resume from what remains, then check it with `headrace verify`."
+        )
 
     def delete_dangling_hint(self) -> None:
         """Delete a `_last_checkpoint` whose checkpoint a copy lacks, because readers fail on it."""
@@ -248,15 +263,22 @@ class DeltaLog:
                 entries = self._store.read_all(map(self._build_path, batch))
                 yield from zip(batch, map(_ACTION_DECODER.decode_lines, entries), strict=True)
 
-    def _is_head(self, version: int) -> bool:
-        """Return whether the log ends with `version` and its predecessor.
+    def find_first_transaction(self, versions: list[int], name: str) -> int | None:
+        """Return the value of the transaction `name` in the first of `versions` that sets it."""
+        for version in versions:
+            for action in _ACTION_DECODER.decode_lines(self._store.read(self._build_path(version))):
+                if action.txn and action.txn.app_id == name:
+                    return action.txn.version
+        return None
+
+    @staticmethod
+    def _is_head(listing: LogListing, version: int) -> bool:
+        """Return whether `listing`, which starts at the predecessor of `version`, has only the two.
 
         A put also succeeds if log cleanup has deleted an earlier entry with that version. Readers
         never see such a write. Cleanup leaves a newer checkpoint, which this listing finds.
         """
-        first_version = max(version - 1, 0)
-        listing = self.list_files(first_version)
-        expected_versions = list(range(first_version, version + 1))
+        expected_versions = list(range(max(version - 1, 0), version + 1))
         return listing.entry_versions == expected_versions and listing.checkpoint_version < version
 
     def _load_state(self, base: LogState) -> None:

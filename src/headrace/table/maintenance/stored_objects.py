@@ -7,7 +7,7 @@ from itertools import compress
 
 from headrace.table.commit.deleted_files import DELETION_DIRECTORY, read_erasable_ids
 from headrace.table.commit.job_owner import get_last_epoch
-from headrace.table.commit.records import RECORD_ID_TRANSACTION, Outcome
+from headrace.table.commit.records import Outcome
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
 from headrace.table.index.search import search_index
 from headrace.table.reading.inspection import TableSnapshot
@@ -73,8 +73,7 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
 def _has_ended(snapshot: TableSnapshot) -> bool:
     """Return whether the last writer that opened the table has made its final commit."""
     chain, log = snapshot.chain, snapshot.log
-    is_committed = log.state.transactions.get(RECORD_ID_TRANSACTION) == chain.head_id
-    return is_committed and chain.summary.final_epoch >= get_last_epoch(log, chain)
+    return snapshot.has_committed_head and chain.summary.final_epoch >= get_last_epoch(log, chain)
 
 
 def _resolve_uri(uri: str) -> str:

@@ -16,7 +16,6 @@ from headrace.storage.store import ObjectInfo
 from headrace.table.commit.error_table import BASE_COLUMN_TYPES
 from headrace.table.commit.job_owner import compute_owner, get_last_writer
 from headrace.table.commit.job_result import has_job_ended
-from headrace.table.commit.records import RECORD_ID_TRANSACTION
 from headrace.table.delta.actions import RemoveFile, build_transaction_action, get_timestamp_ms
 from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.layout import COMPACTION_EPOCH, LAST_USE_PATH, parse_data_epoch
@@ -67,7 +66,7 @@ def vacuum_table(
         try:
             plan = _VacuumPlan(snapshot, objects, retention_hours, start_ms)
         except ObjectNotFoundError:
-            if snapshot.log.refresh_if_behind():  # A job has pruned the records meanwhile.
+            if snapshot.log.refresh_if_behind():  # The records have been pruned meanwhile.
                 continue
             raise
         if paths := _list_missing_files(snapshot, objects):
@@ -147,7 +146,7 @@ class _VacuumPlan:
         for log in (snapshot.log, snapshot.error_table.log):
             if log.state.metadata:
                 self._select_files(log, objects, retention_hours)
-        if snapshot.log.state.transactions.get(RECORD_ID_TRANSACTION) == snapshot.chain.head_id:
+        if snapshot.has_committed_head:
             self.expired_paths += snapshot.chain.list_unused_inputs(info.path for info in objects)
         self.expired_paths += _list_unused_parts(snapshot, objects)
 
@@ -164,6 +163,8 @@ class _VacuumPlan:
         if self._last_use_times_ms is not None:
             store.put(LAST_USE_PATH, msgspec.json.encode(self._last_use_times_ms))
         store.delete(self.expired_paths)
+        if self._snapshot.has_committed_head:
+            self._snapshot.chain.prune_objects()  # Earlier records have deleted error entries.
         return True
 
     def _select_files(
@@ -237,8 +238,7 @@ class _VacuumPlan:
     def _find_committed_files(self, log: DeltaLog, paths: list[str]) -> tuple[set[str], int]:
         """Return those of `paths` that were live, and the last epoch that can add no file."""
         snapshot, chain = self._snapshot, self._snapshot.chain
-        # A head that the log does not point to may still await its commit.
-        if not paths or snapshot.log.state.transactions.get(RECORD_ID_TRANSACTION) != chain.head_id:
+        if not (paths and snapshot.has_committed_head):
             return set(), 0
         if log is not snapshot.log:
             # The error table is written once more after the final commit.

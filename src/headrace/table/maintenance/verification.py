@@ -18,7 +18,9 @@ from numpy.typing import NDArray
 from headrace.errors import StorageError, TableError
 from headrace.protocol.messages.outcome import unpack_input_ids
 from headrace.storage.failures import StoreAccessError
+from headrace.table.commit.job_order import check_tickets
 from headrace.table.commit.records import Totals, compute_file_digest
+from headrace.table.delta.constraints import check_constraints
 from headrace.table.delta.layout import ERROR_TABLE_DIRECTORY
 from headrace.table.delta.table_store import TableStore
 from headrace.table.index.id_join import IdJoin, Partition
@@ -33,6 +35,7 @@ from headrace.table.reading.data_files import (
     open_file,
 )
 from headrace.table.reading.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
+from headrace.table.repair.missing_files import list_unapplied_deletions
 from headrace.table.repair.reconciliation import compare_files
 from headrace.table.writing.parquet_metadata import has_page_checksum
 
@@ -102,9 +105,22 @@ def verify_table(
             )
     if not report.violations:
         _check_foreign_files(snapshot, report, scratch_directory)
+    _check_next_job(snapshot, report)
     if manifest_ids is None:
         report.unlisted_count = 0
     return report
+
+
+def _check_next_job(snapshot: TableSnapshot, report: VerificationReport) -> None:
+    """Run the steps of opening the table that can refuse any job, and that read no rows."""
+    try:
+        for log in (snapshot.log, snapshot.error_table.log):
+            if log.state.metadata:
+                check_constraints(log)
+        check_tickets(snapshot.store)
+        list_unapplied_deletions(snapshot.store, snapshot.log, snapshot.chain)
+    except TableError as error:
+        report.add_violation("reasons for which a job refuses the table", 1, [str(error)])
 
 
 def _check_foreign_files(

@@ -10,7 +10,7 @@ from msgspec import Struct
 from headrace.storage.uri import redact_input_id
 from headrace.table.commit.error_table import ErrorRow, ErrorTable
 from headrace.table.commit.record_chain import load_chain
-from headrace.table.commit.records import Totals
+from headrace.table.commit.records import RECORD_ID_TRANSACTION, Totals
 from headrace.table.delta.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.table.reading.error_causes import merge_parts, split_message
@@ -25,7 +25,7 @@ class TableSnapshot:
     """The latest committed state of the table at `table_uri`.
 
     Raises:
-        TableError: There is no Headrace table at `table_uri`.
+        TableError: There is no Headrace table at `table_uri`, or it lacks its last records.
     """
 
     def __init__(
@@ -40,13 +40,19 @@ class TableSnapshot:
         self.chain = load_chain(self.store, self.log)
         # The error table must include the records that precede the chain, and none that follow it.
         while True:
+            self.chain.check_not_behind()
             self.error_table.log.refresh()
             published_id = self.chain.head_id
             if self.error_table.record_id <= published_id:
                 break
             self.chain = load_chain(self.store, self.log, self.error_table.record_id)
-            if min(self.chain.changes) <= published_id:
+            if not self.chain.lost_record_id and min(self.chain.changes) <= published_id:
                 break
+
+    @property
+    def has_committed_head(self) -> bool:
+        """A head of `chain` that the log does not point to may still await its commit."""
+        return self.log.state.transactions.get(RECORD_ID_TRANSACTION) == self.chain.head_id
 
     @property
     def totals(self) -> Totals:

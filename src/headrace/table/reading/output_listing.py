@@ -203,7 +203,8 @@ class OutputListing:
 def _load_latest_version(store: TableStore) -> tuple[DeltaLog, RecordChain]:
     log = DeltaLog(store)
     log.refresh()
-    return log, load_chain(store, log)
+    (chain := load_chain(store, log)).check_not_behind()
+    return log, chain
 
 
 def _add_outcomes(join: IdJoin, entry: IndexEntry) -> IndexEntry:

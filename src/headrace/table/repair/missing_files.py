@@ -21,8 +21,8 @@ from headrace.protocol.messages.rewrite import RewriteFailure, RewriteTask
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import redact_input_id
 from headrace.table.commit.error_table import ErrorTable
-from headrace.table.commit.record_chain import RecordChain
-from headrace.table.commit.records import Outcome, get_record_epoch
+from headrace.table.commit.record_chain import RecordChain, load_later_chain
+from headrace.table.commit.records import RECORD_ID_TRANSACTION, Outcome, get_record_epoch
 from headrace.table.delta.actions import Action, build_add_action, build_remove_action
 from headrace.table.delta.constraints import check_removal_allowed
 from headrace.table.delta.delta_log import FILE_COLUMNS, DeltaLog, LogState
@@ -209,6 +209,20 @@ def _list_deleted_inputs(store: TableStore, chain: RecordChain, path: str) -> li
         {item for entry in entries for item in unpack_input_ids(entry.packed_input_ids)}
     )
     return select_deleted_ids(store, chain, input_ids)
+
+
+def list_unapplied_deletions(store: TableStore, log: DeltaLog, chain: RecordChain) -> list[str]:
+    """Return the inputs that the records have deleted, if those are newer than `log`."""
+    chain = load_later_chain(store, log, chain.head_id) or chain
+    if not 0 < log.state.transactions.get(RECORD_ID_TRANSACTION, 0) < chain.head_id:
+        return []
+    input_ids = {
+        input_id
+        for entry in chain.iterate_entries()
+        if entry.outcome == Outcome.NONE
+        for input_id in unpack_input_ids(entry.packed_input_ids)
+    }
+    return select_deleted_ids(store, chain, sorted(input_ids)) if input_ids else []
 
 
 def select_deleted_ids(store: TableStore, chain: RecordChain, input_ids: list[str]) -> list[str]:

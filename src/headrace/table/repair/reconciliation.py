@@ -143,7 +143,10 @@ def compare_files(
                 comparison.add_files(store, sorted(files.keys() - file_numbers.keys())),
             )
         )
-        return list(comparison.find_damaged_inputs()), comparison.row_count
+        has_lost_replacement = bool(chain.lost_record_id) and (
+            _read_replacement_count(snapshot) > chain.summary.replacement_count
+        )
+        return list(comparison.find_damaged_inputs(has_lost_replacement)), comparison.row_count
 
 
 def stage_damage(
@@ -239,9 +242,7 @@ def replay_index(entries: Iterable[IndexEntry], snapshot: LogState) -> IndexRepl
     RESTORE or an overwritten commit has undone an entry if a file that the entry removed has
     returned, or if the table's count of replacements does not include it.
     """
-    assert snapshot.metadata is not None
-    files = snapshot.get_active_files()
-    replacement_count = int(snapshot.metadata.configuration.get(REPLACEMENT_COUNT_PROPERTY, 0))
+    files, replacement_count = snapshot.get_active_files(), _read_replacement_count(snapshot)
     file_numbers: dict[str, list[int]] = {}
     merge_entries: list[IndexEntry] = []
     # For each removed file, an index at or before the entries of the commit that removed it.
@@ -268,6 +269,11 @@ def replay_index(entries: Iterable[IndexEntry], snapshot: LogState) -> IndexRepl
         undone_indexes += [removal_indexes[name] for name in returned_paths]
     first_undone_index = min(undone_indexes, default=None)
     return IndexReplay(file_numbers, removal_indexes.keys(), merge_entries, first_undone_index)
+
+
+def _read_replacement_count(snapshot: LogState) -> int:
+    assert snapshot.metadata is not None
+    return int(snapshot.metadata.configuration.get(REPLACEMENT_COUNT_PROPERTY, 0))
 
 
 class _Comparison:
@@ -308,7 +314,8 @@ class _Comparison:
             self._add_rows(entry, row_counts, is_found=True)
             yield entry
 
-    def find_damaged_inputs(self) -> Iterator[IndexEntry]:
+    def find_damaged_inputs(self, has_lost_replacement: bool) -> Iterator[IndexEntry]:
+        """A replacement whose record is lost may have written any row of the unknown files."""
         if self.is_migration and self.row_count == self._committed_row_count:
             return
         for partition in self._join.iterate_partitions():
@@ -320,7 +327,9 @@ class _Comparison:
                 is_lost, is_undone, is_found = (
                     partition.sum_by_id(name) > 0 for name in ("is_lost", "is_undone", "is_found")
                 )
-                is_damaged = has_difference | is_lost | (is_undone & is_found)
+                is_damaged = (
+                    has_difference | is_lost | ((is_undone | has_lost_replacement) & is_found)
+                )
             if input_ids := partition.input_ids.filter(is_damaged).to_pylist():
                 yield IndexEntry(
                     packed_input_ids=pack_input_ids(input_ids), outcome=Outcome.DAMAGED
