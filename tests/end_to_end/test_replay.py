@@ -173,7 +173,8 @@ def test_status_says_that_the_manifest_lists_no_committed_input(
     cluster, run_job, embed_clip, table_path
 ):
     run_job(embed_clip, 1)
-    next((table_path / "_headrace").glob("*.replay")).unlink()
+    for path in table_path.glob("_headrace/*.replay"):
+        path.unlink()
 
     pipeline = hr.from_items(["new"]).flat_map(embed_clip).write_delta(table_path)
 
@@ -401,7 +402,9 @@ def test_dropped_source_column_is_not_stored(cluster, weights, table_path, reads
     status = run_week("b")
 
     assert (status.committed_count, bool(status.message)) == (1, reads_all_columns)
-    assert "private" not in next((table_path / "_headrace").glob("*.replay")).read_text()
+    texts = [path.read_text() for path in table_path.glob("_headrace/*.replay")]
+    assert texts
+    assert "private" not in "".join(texts)
 
 
 def test_stage_that_selects_columns_by_type_is_not_refused(cluster, table_path):
