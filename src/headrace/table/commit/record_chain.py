@@ -197,9 +197,13 @@ class RecordChain:
         self._store.delete(sorted(unused_paths.union(oldest.list_unused_inputs(paths))))
 
     def list_missing_objects(self) -> list[str]:
-        """Return the records and index archives of the chain that the store lacks."""
+        """Return the missing records of the chain, and the missing archives that no SSTable has."""
         paths = self._list_used_paths() - _list_paths(self._store)
-        return sorted(path for path in paths if path.endswith((".record", ".ids")))
+        if paths := {path for path in paths if path.endswith((".record", ".ids"))}:
+            last_id = _find_last_id(self.table_id, self._store.list_names(INDEX_DIRECTORY))
+            sorted_ids = (item for item in self.summary.archive_ids if item <= last_id)
+            paths -= {self._build_path(archive_id, "ids") for archive_id in sorted_ids}
+        return sorted(paths)
 
     def _list_used_paths(self) -> set[str]:
         return {
@@ -377,9 +381,13 @@ def find_last_epoch(store: TableStore, log: DeltaLog) -> int:
 
     In a copy, `log` may lack that epoch.
     """
-    pattern = re.compile(re.escape(log.get_metadata().id) + r"\.(?:\w{16}-)?([0-9a-f]{16})\.")
-    matches = map(pattern.search, [*_list_paths(store), *store.list_names(INDEX_DIRECTORY)])
-    return get_record_epoch(max((int(match[1], 16) for match in matches if match), default=0))
+    names = [*_list_paths(store), *store.list_names(INDEX_DIRECTORY)]
+    return get_record_epoch(_find_last_id(log.get_metadata().id, names))
+
+
+def _find_last_id(table_id: str, names: Iterable[str]) -> int:
+    pattern = re.compile(re.escape(table_id) + r"\.(?:\w{16}-)?([0-9a-f]{16})\.")
+    return max((int(match[1], 16) for match in map(pattern.search, names) if match), default=0)
 
 
 def _list_paths(store: TableStore) -> set[str]:
