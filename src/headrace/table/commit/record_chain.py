@@ -307,6 +307,8 @@ def prune_unlogged_objects(store: TableStore, log: DeltaLog, chain: RecordChain)
 
     A copy of the table that is in progress needs the chains that were current when it began.
     """
+    if not chain.has_staged_state:  # No record names this object.
+        store.delete(chain.list_unused_inputs([_MUTABLE_INPUTS_PATH]))
     versions = log.list_files(0).entry_versions
     if 0 in versions:
         return
