@@ -74,13 +74,15 @@ class Exporter:
                     continue
                 # A version that is lower than the record's belongs to a restored table.
                 is_later = record.generation > first_generation
-                if is_later and record.table_version >= first_source.version:
+                is_current = record.file_version == self._format.file_version
+                if is_current and is_later and record.table_version >= first_source.version:
                     return record
                 # Read after the record, so that no generation has an earlier version than the last.
                 source = load_table_version(self._table)
                 if source.table_id != first_source.table_id:
                     raise TableError(f"{self._table.display_uri} was replaced during the export")
-                if _is_exported(source, record) and record.location == self._format.location:
+                is_current &= record.location == self._format.location
+                if is_current and _is_exported(source, record):
                     return record
                 first_source = min(first_source, source, key=lambda item: item.version)
                 self._propose_version(record, source, listing)
@@ -135,12 +137,13 @@ class Exporter:
             return
         names = record.list_retained_names() | self._format.erase_versions(record, listing)
         retained_paths = set(map(self._format.build_path, names))
-        directories = (records.STATE_DIRECTORY, self._format.build_path("").rpartition("/")[0])
+        # Another export may be in a subdirectory.
+        directory = self._format.build_path("").rpartition("/")[0]
         garbage = {
             path: name
             for path in listing.keys() - retained_paths
-            if path.startswith(directories)
-            and (name := records.find_name(path))
+            if (name := records.find_name(path))
+            and path.startswith((f"{records.STATE_DIRECTORY}/", f"{directory}/{name}"))
             and records.get_generation(name) <= record.generation
         }
         self._target.delete(list(garbage))
@@ -175,17 +178,19 @@ class Exporter:
     ) -> ExportRecord | None:
         """Return the next record if all files of `source` have a copy. Otherwise, copy them."""
         schema = self._infer_schema(source)
+        added_columns = find_added_columns(record.schema, schema)
+        if added_columns and not self._format.can_add_columns:
+            added_columns = None
         task = CopyTask(
             table_uri=self._table.uri,
             target_uri=self._target.uri,
             format=self._format_name,
             generation=record.generation + 1,
             schema=schema,
+            target_schema=self._format.plan_schema(record, listing, schema, added_columns),
         )
-        added_columns = find_added_columns(record.schema, schema)
-        if added_columns and not self._format.can_add_columns:
-            added_columns = None
-        reusable = {} if added_columns is None else record.copies
+        is_reusable = added_columns is not None and record.file_version == self._format.file_version
+        reusable = record.copies if is_reusable else {}
         copies = {path: reusable[path] for path in source.paths if path in reusable}
         new_paths = [path for path in source.paths if path not in copies]
         self.copied_paths = set(new_paths)
@@ -215,6 +220,7 @@ class Exporter:
             added_columns=added_columns,
             location=self._format.location,
             keeps_versions=self._format.has_versions,
+            file_version=self._format.file_version,
         )
 
     def _read_receipts(

@@ -69,6 +69,8 @@ class ExportRecord(Struct, frozen=True, kw_only=True):
     format: str
     table_id: str
     record_version: int = _RECORD_VERSION
+    # The `TargetFormat.file_version` of `copies`.
+    file_version: int = 0
     generation: int = 0
     table_version: int = -1
     deletion_marker: str = ""
@@ -105,9 +107,12 @@ class CopyTask(Struct, frozen=True, kw_only=True):
     format: str
     generation: int
     schema: ExportSchema
+    # The result of `TargetFormat.plan_schema`.
+    target_schema: str = ""
 
     def build_receipt_path(self, source_path: str) -> str:
         key = repr((source_path, self.schema.delta_schema, self.schema.vector_lengths))
+        key += self.target_schema
         return f"{RECEIPT_DIRECTORY}/{build_name(self.generation, key)}"
 
 

@@ -39,6 +39,7 @@ class SourceFile:
     ) -> None:
         self.decoder_count = decoder_count
         self.schema = build_arrow_schema(task.schema)
+        self.target_schema = task.target_schema
         self.row_count: int = file.metadata.num_rows
         self.vector_lengths: dict[str, int] = {}
         self._uri = f"{task.table_uri}/{path}"

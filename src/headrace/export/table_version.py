@@ -72,6 +72,7 @@ def build_next_record(
     added_columns: list[str] | None,
     location: str,
     keeps_versions: bool,
+    file_version: int,
 ) -> ExportRecord:
     """Return the successor of `previous`, which has `copies` of the files of `source`."""
     generation, now_s = previous.generation + 1, time.time()
@@ -86,6 +87,7 @@ def build_next_record(
         first_generation = max([previous.first_generation, *expired])
     return replace(
         previous,
+        file_version=file_version,
         generation=generation,
         table_version=source.version,
         deletion_marker=source.deletion_marker,

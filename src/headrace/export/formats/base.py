@@ -8,7 +8,7 @@ from typing import ClassVar
 import pyarrow as pa
 
 from headrace.errors import TableError
-from headrace.export.records import ExportRecord
+from headrace.export.records import ExportRecord, ExportSchema
 from headrace.export.source_file import SourceFile
 from headrace.storage.store import ObjectInfo
 from headrace.table.delta.table_store import TableStore
@@ -35,6 +35,8 @@ class TargetFormat(ABC):
     # Whether readers give null for a column that only some files have.
     can_add_columns: ClassVar[bool] = True
     has_fixed_size_lists: ClassVar[bool] = False
+    # An export replaces the copies of another version.
+    file_version: ClassVar[int] = 0
 
     def __init__(self, target: TableStore) -> None:
         self._target = target
@@ -63,6 +65,19 @@ class TargetFormat(ABC):
             ForeignWriteError: The target shows neither `record` nor its predecessor.
         """
 
+    def plan_schema(
+        self,
+        record: ExportRecord,
+        listing: Listing,
+        schema: ExportSchema,
+        added_columns: list[str] | None,
+    ) -> str:
+        """Return what `write_file` needs of the schema that the successor of `record` will have.
+
+        `added_columns` is None if all files are new.
+        """
+        return ""
+
     def list_commits(self, listing: Listing) -> frozenset[str]:
         """Return the paths that show the progress of a publication with several commits."""
         return frozenset()
@@ -77,3 +92,10 @@ class TargetFormat(ABC):
             The names of the copies in versions that the user has pinned.
         """
         return set()
+
+    def _check_copies(self, record: ExportRecord, listing: Listing) -> None:
+        for copy in record.copies.values():
+            info = listing.get(path := self.build_path(copy.name))
+            if info is None or info.size_bytes != copy.size_bytes:
+                problem = "changed" if info else "deleted"
+                raise ForeignWriteError(self._target, f"it has {problem} {path!r}")

@@ -32,7 +32,8 @@ class DirectoryFormat(TargetFormat):
         staged_names = []
         for copy in record.copies.values():
             path = copy.name + self.suffix
-            if path not in listing and self.build_path(copy.name) in listing:
+            is_whole = path in listing and listing[path].size_bytes == copy.size_bytes
+            if not is_whole and self.build_path(copy.name) in listing:
                 staged_names.append(copy.name)
                 continue
             try:

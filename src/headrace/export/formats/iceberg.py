@@ -5,6 +5,7 @@ The number of a metadata file, and the id and sequence number of its snapshot, a
 
 import io
 import itertools
+import json
 import re
 import time
 from collections.abc import Callable
@@ -24,20 +25,26 @@ from pyiceberg.table.refs import SnapshotRef, SnapshotRefType
 from pyiceberg.table.snapshots import Operation, Snapshot, SnapshotLogEntry, Summary
 from pyiceberg.table.sorting import UNSORTED_SORT_ORDER
 from pyiceberg.typedef import Record
+from pyiceberg.types import IcebergType, ListType, MapType, NestedField, StructType
 
 from headrace.export.formats.base import ForeignWriteError, Listing, TargetFormat
 from headrace.export.formats.parquet import write_parquet
-from headrace.export.records import ExportRecord, FileCopy, build_name, get_generation
+from headrace.export.records import ExportRecord, ExportSchema, FileCopy, build_name, get_generation
 from headrace.export.source_file import SourceFile, build_arrow_schema
+from headrace.table.writing.parquet_metadata import FieldIds, set_field_ids
 
 _HINT_PATH = "metadata/version-hint.text"
 _METADATA_PATTERN = re.compile(r"metadata/v(\d+)\.metadata\.json")
 _AVRO_PATTERN = re.compile(r"metadata/(part-\d+)-\w+\.avro")
 _GENERATION_PROPERTY = "headrace.generation"
+# In a snapshot's summary: the size of its manifest list and manifest, by path.
+_SIZES_PROPERTY = "headrace.manifest-sizes"
 _NAME_MAPPING_PROPERTY = "schema.name-mapping.default"
 
 
 class IcebergFormat(TargetFormat):
+    file_version = 1  # Earlier copies have no field ids.
+
     @property
     def location(self) -> str:
         return self._target.uri
@@ -48,6 +55,18 @@ class IcebergFormat(TargetFormat):
     def write_file(self, source: SourceFile, local_path: Path) -> None:
         source.omit_missing_columns()  # Their types can still change.
         write_parquet(source, local_path)
+        schema = Schema.model_validate_json(source.target_schema)
+        set_field_ids(local_path, _list_field_ids(schema.as_struct()))
+
+    def plan_schema(
+        self,
+        record: ExportRecord,
+        listing: Listing,
+        schema: ExportSchema,
+        added_columns: list[str] | None,
+    ) -> str:
+        previous = self._read_metadata(record.generation, listing)
+        return str(_evolve_schema(previous, schema, added_columns).model_dump_json())
 
     def plan_publication(self, record: ExportRecord, listing: Listing) -> Callable[[], None] | None:
         for path in listing:
@@ -57,14 +76,11 @@ class IcebergFormat(TargetFormat):
                 raise ForeignWriteError(self._target, f"it has added {path!r}")
         if not record.generation:
             return None
-        for copy in record.copies.values():
-            info = listing.get(path := self.build_path(copy.name))
-            if info is None or info.size_bytes != copy.size_bytes:
-                raise ForeignWriteError(self._target, f"it has deleted or changed {path!r}")
+        self._check_copies(record, listing)
         if _build_metadata_path(record.generation) not in listing:
             previous = self._read_metadata(record.generation - 1, listing)
             return partial(self._commit, record, previous)
-        self._read_metadata(record.generation, listing)
+        self._check_manifests(self._read_metadata(record.generation, listing), listing)
         hint = str(record.generation).encode()
         if _HINT_PATH in listing and self._target.read(_HINT_PATH) == hint:
             return None
@@ -82,6 +98,13 @@ class IcebergFormat(TargetFormat):
         )
         return set()
 
+    def _check_manifests(self, metadata: TableMetadata | None, listing: Listing) -> None:
+        assert metadata is not None
+        text = metadata.current_snapshot().summary.additional_properties.get(_SIZES_PROPERTY, "{}")
+        for path, size_bytes in json.loads(text).items():
+            if path not in listing or listing[path].size_bytes != size_bytes:
+                raise ForeignWriteError(self._target, f"it has deleted or changed {path!r}")
+
     def _read_metadata(self, generation: int, listing: Listing) -> TableMetadata | None:
         if not generation:
             return None
@@ -97,12 +120,11 @@ class IcebergFormat(TargetFormat):
 
     def _commit(self, record: ExportRecord, previous: TableMetadata | None) -> None:
         """Write the metadata file. The hint follows in a publication of its own."""
-        arrow_schema = build_arrow_schema(record.schema)
-        schema = Catalog._convert_schema_if_needed(arrow_schema)
+        added_columns = None if record.has_new_schema else record.added_columns
+        schema = _evolve_schema(previous, record.schema, added_columns)
         metadata = previous or new_table_metadata(
             schema, UNPARTITIONED_PARTITION_SPEC, UNSORTED_SORT_ORDER, self._target.uri, {}
         )
-        schema = _evolve_schema(previous, schema, record) if previous else metadata.schema()
         earlier = [
             item for item in metadata.snapshots if item.snapshot_id >= record.first_generation
         ]
@@ -132,7 +154,7 @@ class IcebergFormat(TargetFormat):
             },
             "properties": {
                 _GENERATION_PROPERTY: str(record.generation),
-                # The files have no field ids.
+                # For the files of earlier releases.
                 _NAME_MAPPING_PROPERTY: create_mapping_from_schema(schema).model_dump_json(),
             },
         }
@@ -143,13 +165,15 @@ class IcebergFormat(TargetFormat):
         """Each snapshot has a manifest of its own, so that it can be erased alone."""
         generation, copies = record.generation, record.copies.values()
         parent_id = generation - 1 or None
-        manifests = []
+        manifests, manifest_list = [], self._open_avro(record)
+        files = [manifest_list]
         if copies or record.removed_copies:
+            files.append(self._open_avro(record))
             with manifest.write_manifest(
                 2,
                 UNPARTITIONED_PARTITION_SPEC,
                 schema,
-                self._open_avro(record),
+                files[-1],
                 generation,
                 "deflate",
             ) as writer:
@@ -159,12 +183,13 @@ class IcebergFormat(TargetFormat):
                 for copy in record.removed_copies:
                     writer.delete(self._build_entry(record, copy))
             manifests.append(writer.to_manifest_file())
-        manifest_list = self._open_avro(record)
         with manifest.write_manifest_list(
             2, manifest_list, generation, parent_id, generation, "deflate"
         ) as list_writer:
             list_writer.add_manifests(manifests)
+        sizes = {file.location.removeprefix(f"{record.location}/"): len(file) for file in files}
         totals = {
+            _SIZES_PROPERTY: json.dumps(sizes),
             "headrace.version": record.table_version,
             "total-data-files": len(copies),
             "total-records": sum(copy.row_count for copy in copies),
@@ -230,16 +255,34 @@ class _AvroFile(OutputFile):  # type: ignore[misc]
         self._put(self._buffer.getvalue())
 
 
-def _evolve_schema(previous: TableMetadata, columns: Schema, record: ExportRecord) -> Schema:
-    """Give new field ids to those of `columns` that no remaining file has with its old type."""
-    if not (record.has_new_schema or record.added_columns):
+def _list_field_ids(field_type: IcebergType) -> FieldIds:
+    fields: dict[str | int, NestedField] = {}
+    if isinstance(field_type, StructType):
+        fields = {field.name: field for field in field_type.fields}
+    elif isinstance(field_type, ListType):
+        fields = {0: field_type.element_field}
+    elif isinstance(field_type, MapType):
+        fields = {0: field_type.key_field, 1: field_type.value_field}
+    return {key: (item.field_id, _list_field_ids(item.field_type)) for key, item in fields.items()}
+
+
+def _evolve_schema(
+    previous: TableMetadata | None, schema: ExportSchema, added_columns: list[str] | None
+) -> Schema:
+    """Give new field ids to the columns that no remaining file has with their old type."""
+    columns = Catalog._convert_schema_if_needed(build_arrow_schema(schema))
+    if previous is None:
+        return assign_fresh_schema_ids(columns)
+    if added_columns == []:
         return previous.schema()
-    old_fields = {} if record.has_new_schema else {f.name: f for f in previous.schema().fields}
+    old_fields = {} if added_columns is None else {f.name: f for f in previous.schema().fields}
     field_ids = itertools.count(previous.last_column_id + 1)
     fields = []
     for field in assign_fresh_schema_ids(columns, partial(next, field_ids)).fields:
         old_field = old_fields.get(field.name, field)
-        is_retyped = field.name in record.added_columns and old_field.field_type != field.field_type
+        is_retyped = (
+            field.name in (added_columns or ()) and old_field.field_type != field.field_type
+        )
         fields.append(field if is_retyped else old_field)
     return Schema(*fields, schema_id=previous.current_schema_id + 1)
 

@@ -127,10 +127,8 @@ class LanceFormat(TargetFormat):
         changed_names = {field.name for field in {*schema} ^ {*dataset.schema}}
         names = {copy.name for copy in record.copies.values()}
         if not changed_names and fragments.keys() == names:
-            if missing_paths := {self.build_path(name) for name in names} - listing.keys():
-                raise ForeignWriteError(self._target, f"it has deleted {min(missing_paths)!r}")
-            stale_names = list_stale_indexes(dataset) if record.follows_deletion else []
-            return partial(rebuild_index, dataset, stale_names[0]) if stale_names else None
+            self._check_copies(record, listing)
+            return self._plan_index_step(record, dataset) if record.follows_deletion else None
         names ^= {copy.name for copy in (*record.list_added_copies(), *record.removed_copies)}
         has_schema = record.has_new_schema or changed_names.issubset(record.added_columns)
         _, last_generation = next(_iterate_commits(dataset), (0, 0))
@@ -151,6 +149,22 @@ class LanceFormat(TargetFormat):
         if changed_names:
             return partial(dataset.add_columns, list(map(schema.field, sorted(changed_names))))
         return partial(self._update, record, dataset, fragments)
+
+    def _plan_index_step(
+        self, record: ExportRecord, dataset: lance.LanceDataset
+    ) -> Callable[[], None] | None:
+        """Rebuild the indexes, and then name the Delta version in a commit that is not erased."""
+        if stale_names := list_stale_indexes(dataset):
+            return partial(rebuild_index, dataset, stale_names[0])
+        version, _ = next(_iterate_commits(dataset), (0, 0))
+        if not (version and list_stale_indexes(dataset.checkout_version(version))):
+            return None
+        # It touches every fragment, so that it conflicts with any later commit of an export.
+        fragments = [item.metadata for item in dataset.get_fragments()]
+        operation = lance.LanceOperation.Update(
+            removed_fragment_ids=[], updated_fragments=fragments, new_fragments=[]
+        )
+        return partial(self._commit, record, dataset, operation) if fragments else None
 
     def _overwrite(
         self,

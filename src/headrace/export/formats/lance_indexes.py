@@ -66,6 +66,9 @@ def _replace_index(dataset: lance.LanceDataset, name: str) -> None:
     else:
         index_type: Any = index.index_type.replace("LabelList", "Label_List").upper()
         options = {key: value for key, value in index.details.items() if value is not None}
+        if index_type == "INVERTED":  # `details` omits stop words, and None is no default here.
+            parameters = dataset.stats.index_stats(name)["indices"][0]["params"]
+            options |= {key: parameters[key] for key in ("max_token_length", "custom_stop_words")}
         if granularity := options.get("document_granularity"):
             options["document_granularity"] = DocumentGranularity(granularity)
         dataset.create_scalar_index(index.field_names[0], index_type, name, replace=True, **options)

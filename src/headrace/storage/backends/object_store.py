@@ -39,6 +39,7 @@ _CONCURRENT_PART_COUNT = 3
 _CONCURRENT_DELETION_COUNT = 16
 # The limit of CopyObject in S3.
 _MAXIMUM_COPY_BYTES = 5 * 10**9
+_PENDING_COPY_TIMEOUT_S = 60.0
 
 
 class ObjectStore:
@@ -163,6 +164,16 @@ class ObjectStore:
                 with self.open_reader(path) as file:
                     client = bucket.select_multipart_client(new_key)
                     client.put(new_key, file, chunk_size=part_bytes)
+
+        def check_size() -> None:
+            if self.stat(new_path).size_bytes != size_bytes:
+                raise StoreUnavailableError(f"the copy of {path!r} to {new_path!r} is incomplete")
+
+        # S3 can report an error with the status 200, and Azure can copy after its response.
+        try:
+            retry_while_unavailable(check_size, timeout_s=_PENDING_COPY_TIMEOUT_S)
+        except ObjectNotFoundError:
+            raise StoreUnavailableError(f"the store has not copied {path!r}") from None
         self.delete([path])
 
     def open_reader(self, path: str) -> BinaryIO:

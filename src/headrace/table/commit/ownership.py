@@ -4,6 +4,7 @@ Modules that import pyarrow are imported on first use, which a job that only app
 """
 
 import logging
+import secrets
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Set
 from contextlib import contextmanager
@@ -442,7 +443,7 @@ class OwnedTable:
             build_transaction_action(OUTPUT_COUNT_TRANSACTION, output_count),
         ]
         if operation == "DELETE" and change.entries:
-            actions.append(build_transaction_action(DELETION_TRANSACTION, record_id))
+            actions.append(build_transaction_action(DELETION_TRANSACTION, secrets.randbits(53)))
         replaces_chain = self.chain.head_id and not isinstance(record.base, list)
         with self.store.commit_guard.guard_commit():
             if is_committed := self.log.try_append(operation, actions):

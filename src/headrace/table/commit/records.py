@@ -23,7 +23,8 @@ EPOCH_TRANSACTION = "headrace.epoch"
 RECORD_ID_TRANSACTION = "headrace.recordId"
 OWNER_TRANSACTION = "headrace.owner"
 OUTPUT_COUNT_TRANSACTION = "headrace.outputCount"
-# The record of the last deletion, by which an export knows when to erase its older versions.
+# Each deletion draws a new one, by which an export knows when to erase its older versions. A
+# restored table would repeat a counter.
 DELETION_TRANSACTION = "headrace.deletionId"
 # `Summary.replacement_count`. Unlike a transaction, a property is reverted by RESTORE.
 REPLACEMENT_COUNT_PROPERTY = "headrace.replacementCount"

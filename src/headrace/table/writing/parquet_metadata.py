@@ -6,7 +6,8 @@ value, so fields that this module does not know survive unchanged.
 
 import os
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum
 from pathlib import Path
@@ -18,7 +19,10 @@ from thrift.Thrift import TType
 from thrift.transport.TTransport import TMemoryBuffer
 
 _Struct = dict[int, tuple[int, Any]]
+# The id and the children of each field: by name in a struct, and by index in a list or map.
+FieldIds = dict[str | int, tuple[int, "FieldIds"]]
 
+_REPEATED = 2
 _MAGIC = b"PAR1"
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
 _PLAIN, _RLE, _RLE_DICTIONARY = 0, 3, 8
@@ -162,16 +166,41 @@ def convert_page(
 
 def replace_column_chunks(path: Path, chunks: dict[tuple[int, int], ColumnChunk]) -> int:
     """Point a file's footer at `chunks`, by row group and column index. Return the file's size."""
+    with _edit_footer(path) as footer:
+        for (group_index, column_index), chunk in chunks.items():
+            _replace_chunk(_get_list(footer, 4)[group_index], column_index, chunk)
+    return path.stat().st_size
+
+
+def set_field_ids(path: Path, field_ids: FieldIds) -> None:
+    """Store the id of each field of a file in its footer."""
+
+    def visit_children(parent: _Struct, ids: FieldIds, *, is_repeated: bool) -> None:
+        for index in range(parent[5][1] if 5 in parent else 0):  # num_children
+            element = next(elements)
+            if element[3][1] == _REPEATED:  # The middle level of a list or map has no id.
+                visit_children(element, ids, is_repeated=True)
+            else:
+                field_id, child_ids = ids[index if is_repeated else element[4][1].decode()]
+                element[9] = (TType.I32, field_id)
+                visit_children(element, child_ids, is_repeated=False)
+
+    with _edit_footer(path) as footer:
+        elements = iter(_get_list(footer, 2))  # The schema, depth first.
+        visit_children(next(elements), field_ids, is_repeated=False)
+
+
+@contextmanager
+def _edit_footer(path: Path) -> Iterator[_Struct]:
     with path.open("r+b") as file:
         file.seek(-8, os.SEEK_END)
         footer_offset = file.seek(-4 - int.from_bytes(file.read(4), "little") - 4, os.SEEK_END)
         footer = _read_value(TCompactProtocol(TMemoryBuffer(file.read())), TType.STRUCT)
-        for (group_index, column_index), chunk in chunks.items():
-            _replace_chunk(_get_list(footer, 4)[group_index], column_index, chunk)
+        yield footer
         encoded = _encode_struct(footer)
         file.seek(footer_offset)
         file.write(encoded + len(encoded).to_bytes(4, "little") + _MAGIC)
-        return file.truncate()
+        file.truncate()
 
 
 def _replace_chunk(row_group: _Struct, column_index: int, chunk: ColumnChunk) -> None:
