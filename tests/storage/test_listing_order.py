@@ -105,14 +105,15 @@ def test_irregular_key_in_a_later_page_loses_no_key(serve_keys, select_keys):
 
 
 @all_orders
-@pytest.mark.parametrize("version_count", [10, 2500])
+@pytest.mark.parametrize("order_page", [list, sorted])
+@pytest.mark.parametrize("version_count", [10, 100, 2500])
 def test_log_listing_has_the_newest_checkpoint_and_all_later_entries(
-    serve_keys, select_keys, version_count
+    serve_keys, select_keys, version_count, order_page
 ):
     versions = range(version_count)
     keys = [f"table/_delta_log/{version:020}.json" for version in versions]
     keys += [f"table/_delta_log/{version:020}.checkpoint.parquet" for version in (3, 5, 7)]
-    serve_keys(keys, select_keys)
+    serve_keys(keys, select_keys, order_page)
     log = DeltaLog(TableStore("s3://clips/table"))
 
     for first_version in (0, 4, 2):
@@ -125,7 +126,7 @@ def test_log_listing_has_the_newest_checkpoint_and_all_later_entries(
 def test_service_that_has_sorted_once_gets_the_offset(serve_keys):
     sent_keys = serve_keys([f"a/{index:04}" for index in range(5000)], select_sorted)
 
-    for expected_count in (PAGE_SIZE + 1, 1):
+    for expected_count in (2 * PAGE_SIZE + 1, 1):
         sent_keys.clear()
         objects = open_store("s3://clips/a").list_objects(start_after="4998")
 
