@@ -28,6 +28,6 @@ Against a mock of such a service, `read_files("s3://media/clips/2027-*.mp4")` su
 | **Send an offset only after the bucket has shown its order (chosen for tables)** | No extra request for a directory below 32 keys, and one per process and bucket above. A hash order passes with a probability of 1 / 32! |
 
 Two wrong guesses: that one sorted page lets a glob continue by offset, and then that two do. A gateway can sort each page, and an independent test lost 45 of 89 inputs on a mock
-that sorts each directory but not the directories. No sample proves an order, so inputs now depend on none. The offsets of a table still trust 32 ascending keys. `deltalake` lists on its own for `read_delta`.
+that sorts each directory but not the directories. No sample proves an order, so inputs now depend on none. The offsets of a table trusted 32 ascending keys, until [a later fix](bugs/sorted-pages.md). `deltalake` lists on its own for `read_delta`.
 
 Tests: `tests/storage/test_listing_order.py`.

@@ -8,7 +8,7 @@ from headrace.storage.failures import Backoff, StoreUnavailableError
 from headrace.storage.interface import ObjectInfo
 
 # A service that lists by hash gives this many ascending keys with a probability of 4e-36.
-_MIN_SORTED_PATH_COUNT = 32
+MIN_SORTED_PATH_COUNT = 32
 
 
 @dataclass
@@ -22,7 +22,7 @@ class ListingOrder:
 
     @property
     def is_sorted(self) -> bool:
-        return self.is_ascending and self.path_count >= _MIN_SORTED_PATH_COUNT
+        return self.is_ascending and self.path_count >= MIN_SORTED_PATH_COUNT
 
     def add_path(self, path: str) -> None:
         self.is_ascending &= path > self.last_path

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
 
@@ -24,7 +25,7 @@ from headrace.storage.failures import (
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo, ObjectWriter
-from headrace.storage.listing_order import ListingOrder, resume_listing
+from headrace.storage.listing_order import MIN_SORTED_PATH_COUNT, ListingOrder, resume_listing
 from headrace.storage.reader import ObjectVersion, open_version
 from headrace.storage.threads import SmallStackPool
 from headrace.units import MIB
@@ -204,17 +205,23 @@ class ObjectStore:
     def _list_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
         """Yield at least the keys above `offset`. Only a service that sorts can skip the others."""
         if offset and not self._bucket.is_known_to_sort:
-            order = ListingOrder()
-            for info in self._request_keys(directory, ""):
-                order.add_path(info.path)
-                yield info
-                if order.is_sorted:
-                    self._bucket.is_known_to_sort = True
-                    offset = max(offset, info.path)
-                    break
-            else:
+            listing = self._request_keys(directory, "")
+            yield from (first_objects := list(islice(listing, MIN_SORTED_PATH_COUNT)))
+            keys = [info.path for info in first_objects]
+            if len(keys) < MIN_SORTED_PATH_COUNT or not self._check_offset(directory, keys):
+                yield from listing
                 return
+            self._bucket.is_known_to_sort = True
+            offset = max(offset, keys[-1])
         yield from self._request_keys(directory, offset)
+
+    def _check_offset(self, directory: str, keys: list[str]) -> bool:
+        """Return whether an offset splits the first `keys`. A service may sort only each page."""
+        if keys != sorted(keys):
+            return False
+        offset, *expected_keys = keys[len(keys) // 2 :]
+        later_keys = (info.path for info in self._request_keys(directory, offset))
+        return list(islice(filter(offset.__ne__, later_keys), len(expected_keys))) == expected_keys
 
     def _request_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
         order, path_error_type = ListingOrder(), load_obstore().exceptions.InvalidPathError
