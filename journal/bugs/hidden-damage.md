@@ -18,8 +18,11 @@ committed rows still counts as damage, because the log does not say which rows i
 
 A DELETE and an INSERT in one commit leave the same files as an UPDATE, whose values are promised to stay. The commit's `commitInfo` tells them apart: it is an
 overwrite, or a MERGE that updated no row. Such a commit also copies the other rows of its files, so `overwrites.py` sums digests of each input's rows in the
-removed and the added files, and only an input whose values differ is damaged (`tests/table/test_changed_values.py`). After log cleanup, or a vacuum of the removed files,
-nothing in the table distinguishes it from an UPDATE.
+removed and the added files, and only an input whose values differ is damaged (`tests/table/test_changed_values.py`). If a vacuum has deleted the removed files,
+every input in the added ones is damaged; a review of the journal found that they counted as intact (`tests/table/test_verification_limits.py`).
+
+After log cleanup no engine can decide it. A DELETE, an INSERT and an OPTIMIZE leave the same checkpoint and the same rows as an UPDATE to those values and an OPTIMIZE.
+Stored digests of the rows would show a change in both, but the first must be repaired and the second must stay.
 
 **Cost.** A job reads the `input_id` column of the error table when it opens the table. A table of an earlier release that has
 error entries joins its manifest with the index once more. After another program's commits, reconciliation and `verify`

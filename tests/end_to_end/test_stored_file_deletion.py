@@ -10,8 +10,11 @@ import pyarrow as pa
 import pytest
 
 import headrace as hr
+from headrace.errors import FencedError
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_store
+from headrace.table.commit.job_result import write_result
+from headrace.table.delta.table_store import TableStore
 from headrace.table.maintenance import stored_objects
 from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.replay.comparison import Output, compare_outputs
@@ -112,6 +115,23 @@ def test_job_during_a_paused_vacuum_names_no_object_that_it_deletes(run_job, tmp
     assert read_uris(tmp_path / "table") <= list_objects(tmp_path / "files")
 
 
+def test_vacuum_erases_objects_of_a_generation_that_a_restore_has_undone(run_job, tmp_path):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job("ab")
+    shutil.copytree(table, backup)
+    hr.delete_inputs(table, ["a"])
+    vacuum_table(table, retention_hours=0)
+    run_job("bc")
+    shutil.rmtree(table)
+    shutil.copytree(backup, table)
+    run_job("bc")
+    hr.delete_inputs(table, ["a", "b", "c"])
+
+    vacuum_table(table, retention_hours=0)
+
+    assert list_objects(tmp_path / "files") == set()
+
+
 def test_objects_remain_until_an_unfinished_job_has_ended(run_job, tmp_path, caplog):
     table = tmp_path / "table"
     run_job("ab")
@@ -125,6 +145,22 @@ def test_objects_remain_until_an_unfinished_job_has_ended(run_job, tmp_path, cap
     hr.delete_inputs(table, ["unknown"])
     vacuum_table(table, retention_hours=0)
     assert list_objects(tmp_path / "files") == read_uris(table)
+
+
+def test_vacuum_fences_a_cancelled_job_and_erases_objects(run_job, tmp_path):
+    table = tmp_path / "table"
+    run_job("ab")
+    hr.delete_inputs(table, ["a"])
+    committer = start_job(table, job_id="cancelled", on_change="keep")
+    status = hr.JobStatus(job_id="cancelled", state="cancelled", table_uri=str(table))
+    write_result(TableStore(str(table)), status, committer.epoch)
+
+    expected_uris = vacuum_table(table, retention_hours=0, dry_run=True)
+
+    assert vacuum_table(table, retention_hours=0) == expected_uris
+    assert list_objects(tmp_path / "files") == read_uris(table)
+    with pytest.raises(FencedError):
+        committer.finish()
 
 
 def test_copy_of_a_table_erases_only_its_own_objects(run_job, tmp_path, caplog):
@@ -149,6 +185,16 @@ def test_table_that_is_moved_back_erases_the_objects_of_its_deletions(run_job, t
     vacuum_table(moved_table, retention_hours=0)
 
     vacuum_table(moved_table.rename(table), retention_hours=0)
+
+    assert list_objects(tmp_path / "files") == read_uris(table)
+
+
+@pytest.mark.xfail(reason="a moved table looks like a copy", strict=True, raises=AssertionError)
+def test_moved_table_erases_the_objects_of_its_deletions(run_job, tmp_path):
+    run_job("ab")
+    hr.delete_inputs(table := (tmp_path / "table").rename(tmp_path / "moved"), ["a"])
+
+    vacuum_table(table, retention_hours=0)
 
     assert list_objects(tmp_path / "files") == read_uris(table)
 

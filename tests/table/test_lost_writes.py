@@ -4,10 +4,11 @@ import itertools
 import os
 import shutil
 import threading
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 
 import pytest
 from deltalake import DeltaTable
+from pyroaring import BitMap
 
 from headrace.errors import TableError
 from headrace.table.commit import record_chain
@@ -307,3 +308,36 @@ def test_verify_fails_for_a_table_that_a_job_refuses(tmp_path, cause):
     assert list(verify_table(tmp_path).violations) == ["reasons for which a job refuses the table"]
     with pytest.raises(TableError):
         run_job(tmp_path, VERSIONS)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_idle_job_notices_that_its_table_was_deleted_or_restored(tmp_path, is_restored):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    with closing(TableRun(table, VERSIONS)) as run:
+        shutil.copytree(table, backup)
+        run.commit_inputs(3)
+        run.storage.committer.check_not_fenced()
+
+        shutil.rmtree(table)
+        if is_restored:
+            backup.rename(table)
+
+        with pytest.raises(TableError, match="has disappeared"):
+            run.storage.committer.check_not_fenced()
+
+
+def test_idle_job_finds_the_outputs_that_another_program_has_deleted(tmp_path):
+    with closing(TableRun(tmp_path, VERSIONS)) as run:
+        committer, manifest = run.storage.committer, run.storage.manifest
+        run.commit_inputs(1)
+        run.commit_inputs(2)
+        compact_table(tmp_path)
+        committer.check_not_fenced()
+        assert not committer.chain.has_staged_state
+
+        DeltaTable(tmp_path).delete("input_id = 'b'")
+        committer.check_not_fenced()
+
+        assert list(committer.find_progress(manifest.iterate_versions, BitMap(range(3))).stale) == [
+            1
+        ]

@@ -9,26 +9,56 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from headrace.table.commit.deletion import delete_inputs
+from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.maintenance.verification import verify_table
-from tests.support.table_runs import ERROR, TWO_ROWS, list_live_files, read_outcomes, run_job
+from tests.support.expected_failures import build_xfail_param
+from tests.support.table_runs import (
+    ERROR,
+    TWO_ROWS,
+    assert_current,
+    list_live_files,
+    read_outcomes,
+    run_job,
+)
 from tests.support.writer_driver import WriterFactory, write_files
 
 VERSIONS = dict.fromkeys("abc", TWO_ROWS)
 
 
-def test_verify_reports_a_delete_and_an_insert(tmp_path):
+def test_overwrite_is_reported_and_repaired_after_a_vacuum(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    rows = pa.table({"input_id": ["b", "b"], "row_index": [0, 1], "value": [9, 9]})
+    write_deltalake(tmp_path, rows, mode="overwrite", predicate="input_id = 'b'")
+
+    vacuum_table(tmp_path, retention_hours=0)
+
+    assert verify_table(tmp_path).violations
+    run_job(tmp_path, VERSIONS)
+    assert_current(tmp_path, VERSIONS)
+
+
+@pytest.mark.parametrize(
+    "is_log_cleaned", [False, build_xfail_param(True, reason="the files look like an UPDATE's")]
+)
+def test_verify_reports_a_delete_and_an_insert(tmp_path, is_log_cleaned):
     run_job(tmp_path, VERSIONS)
     rows = pa.table({"input_id": ["b", "b"], "row_index": [0, 1], "value": [9, 9]})
     DeltaTable(tmp_path).delete("input_id = 'b'")
     write_deltalake(tmp_path, rows, mode="append")
     (table := DeltaTable(tmp_path)).optimize.compact()
     table.create_checkpoint()
+    if is_log_cleaned:
+        for path in sorted(tmp_path.glob("_delta_log/*.json"))[:-1]:
+            path.unlink()
 
     assert verify_table(tmp_path).violations
 
 
-def test_verify_reports_a_corrupt_value(tmp_path, monkeypatch):
-    options = {"compression": "none", "write_page_checksum": True}
+@pytest.mark.parametrize(
+    "has_checksums", [True, build_xfail_param(False, reason="the file is valid with either value")]
+)
+def test_verify_reports_a_corrupt_value(tmp_path, monkeypatch, has_checksums):
+    options = {"compression": "none", "write_page_checksum": has_checksums}
     monkeypatch.setattr(pq, "write_table", partial(pq.write_table, **options))
     run_job(tmp_path, {"a": (value := 123_456_789)})
     [path] = tmp_path.glob("_data/*/*")
@@ -63,13 +93,17 @@ def test_files_of_the_writer_have_checksums_and_those_of_optimize_have_none(tmp_
     assert verify_table(factory.table_uri).file_without_checksums_count == 1
 
 
-def test_job_repeats_a_deletion_in_a_copy_whose_log_is_older(tmp_path):
+@pytest.mark.parametrize(
+    "has_run_job", [True, build_xfail_param(False, reason="Delta readers use only the log")]
+)
+def test_job_repeats_a_deletion_in_a_copy_whose_log_is_older(tmp_path, has_run_job):
     table, backup = tmp_path / "table", tmp_path / "backup"
     run_job(table, VERSIONS)
     shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_headrace"))
     delete_inputs(table, ["a"])
     shutil.copytree(table / "_headrace", backup / "_headrace")
 
-    run_job(backup, {"b": TWO_ROWS})
+    if has_run_job:
+        run_job(backup, {"b": TWO_ROWS})
 
     assert "a" not in read_outcomes(backup)

@@ -14,7 +14,12 @@ from headrace.protocol.messages.admission import Admission
 from headrace.table.commit.error_table import ErrorTable
 from headrace.table.commit.job_marker import Marker, read_marker
 from headrace.table.commit.job_owner import Writer, compute_owner, get_last_writer
-from headrace.table.commit.job_result import check_no_result, has_job_ended, has_tickets
+from headrace.table.commit.job_result import (
+    check_no_result,
+    has_job_ended,
+    has_tickets,
+    is_job_cancelled,
+)
 from headrace.table.commit.record_chain import RecordChain, load_chain
 from headrace.table.commit.records import RECORD_ID_TRANSACTION, get_record_epoch
 from headrace.table.delta.delta_log import DeltaLog
@@ -55,6 +60,12 @@ def check_tickets(store: TableStore) -> None:
     """Raise `TableError` if `take_ticket` would. This writes nothing."""
     writer = _load_writer(store)
     _find_first_unfinished(store, writer, _find_last_ticket(store, writer.ticket))
+
+
+def find_cancelled_owner(store: TableStore) -> str | None:
+    """Return the job that has opened the table last, if it was cancelled."""
+    job_id = _read_job_id(store, _load_writer(store).ticket)
+    return job_id if job_id and is_job_cancelled(store, job_id) else None
 
 
 def wait_for_table(

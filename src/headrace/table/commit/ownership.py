@@ -132,6 +132,8 @@ class OwnedTable:
         self._file_log: DeltaLog | None = None
         self._is_commit_unresolved = False
         self._needs_file_check = False
+        # The last version that `check_not_fenced` has examined.
+        self._checked_version = 0
         self._read_manifest = read_manifest or tuple
         self.upkeep = Upkeep(self.store, [self.log, self.error_table.log], self.scratch_directory)
         chain = None
@@ -488,13 +490,21 @@ class OwnedTable:
             raise self.build_loss_error(path) from error
 
     def check_not_fenced(self) -> None:
-        """Raise what the next commit would raise if a newer job owns the table."""
+        """Raise what the next commit would raise if a newer job owns the table, or it lost writes.
+
+        This also reconciles the index if another program has added or removed rows.
+        """
         log = DeltaLog(self.store)  # Only a commit may pass the entries of other programs.
         log.set_state(self.log.state)
         log.refresh()
         if get_last_writer(log).epoch > self.epoch:
             self.log.refresh()
             self._check_ownership()
+        self.log.check_has_entry(self._entry_version, self._nonce)
+        first_version = max(self._checked_version, self.log.state.version) + 1
+        if log.has_data_change(range(first_version, log.state.version + 1)):
+            self.retry_on_missing_object(self._reconcile_files)
+        self._checked_version = log.state.version
 
     @contextmanager
     def _detect_fencing(self) -> Iterator[None]:

@@ -271,6 +271,15 @@ class DeltaLog:
                     return action.txn.version
         return None
 
+    def has_data_change(self, versions: range) -> bool:
+        """Return whether one of `versions` adds or removes rows, or log cleanup has deleted one."""
+        try:
+            entries = self._store.read_all(map(self._build_path, versions))
+        except ObjectNotFoundError:
+            return True
+        actions = (action for entry in entries for action in _ACTION_DECODER.decode_lines(entry))
+        return any((file := action.add or action.remove) and file.data_change for action in actions)
+
     @staticmethod
     def _is_head(listing: LogListing, version: int) -> bool:
         """Return whether `listing`, which starts at the predecessor of `version`, has only the two.

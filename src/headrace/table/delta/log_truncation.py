@@ -6,27 +6,29 @@ from contextlib import suppress
 
 from headrace.errors import TableError
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import join_uri, redact_text
 from headrace.table.delta.checkpoint import list_log, write_checkpoint
 from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.layout import LOG_DIRECTORY
-from headrace.table.delta.table_store import TableStore
+from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 
 _VERSION_PATTERN = re.compile(rf"{LOG_DIRECTORY}/\d{{20}}\.")
 
 
-def truncate_log(store: TableStore, last_version: int, cutoff_s: float) -> None:
-    """Checkpoint the last deletion, and delete the log before one that was checkpointed earlier.
+def truncate_log(store: TableStore, log: DeltaLog, cutoff_s: float) -> None:
+    """Checkpoint the last deletion, and delete `log` before one that was checkpointed earlier.
 
     A reader of any version may use the earlier entries until the checkpoint exists. So they are
     deleted only if it was written by `cutoff_s`.
     """
-    _delete_entries(store, last_version, cutoff_s)
+    if log.prefix:
+        store = TableStore(join_uri(store.uri, log.prefix).rstrip("/"), timeout_s=COMMAND_TIMEOUT_S)
+    _delete_entries(store, _iterate_deletion_versions(log), cutoff_s)
     _delete_derived_files(store)
 
 
-def _delete_entries(store: TableStore, last_version: int, cutoff_s: float) -> None:
-    for index, version in enumerate(_iterate_deletion_versions(store, last_version)):
+def _delete_entries(store: TableStore, deletion_versions: Iterator[int], cutoff_s: float) -> None:
+    for index, version in enumerate(deletion_versions):
         if index == 0 and _needs_checkpoint(store, version):
             _write_checkpoint(store, version)
         listing = list_log(store, version)
@@ -54,10 +56,12 @@ def _delete_derived_files(store: TableStore) -> None:
     store.delete([path for path in paths if _VERSION_PATTERN.match(path) and path < first_prefix])
 
 
-def _iterate_deletion_versions(store: TableStore, last_version: int) -> Iterator[int]:
-    for version, actions in DeltaLog(store).enumerate_entries_backwards(last_version):
+def _iterate_deletion_versions(log: DeltaLog) -> Iterator[int]:
+    """In the error table, any removal counts: an input may be deleted after its entry is gone."""
+    for version, actions in log.enumerate_entries_backwards(log.state.version):
         info = next((action.commit_info for action in actions if action.commit_info), {})
-        if (info.get("engineInfo"), info.get("operation")) == ("headrace", "DELETE"):
+        is_deletion = (info.get("engineInfo"), info.get("operation")) == ("headrace", "DELETE")
+        if is_deletion or (log.prefix and any(action.remove for action in actions)):
             yield version
 
 

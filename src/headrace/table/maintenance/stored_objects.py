@@ -1,12 +1,14 @@
 """Erase the objects that `store_files` has stored for inputs that were deleted since."""
 
 import logging
+import math
 import os
 from functools import partial
 from itertools import compress
 
 from headrace.table.commit.deleted_files import DELETION_DIRECTORY, read_erasable_ids
-from headrace.table.commit.job_owner import get_last_epoch
+from headrace.table.commit.job_order import find_cancelled_owner
+from headrace.table.commit.job_owner import fence_job, get_last_epoch
 from headrace.table.commit.records import Outcome
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
 from headrace.table.index.search import search_index
@@ -18,7 +20,6 @@ from headrace.table.writing.stored_files import (
     build_input_directory,
     list_owners,
     parse_generation,
-    read_generation,
 )
 
 logger = logging.getLogger(__name__)
@@ -30,15 +31,20 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
     A job that opened the table before the snapshot below has ended, so it commits no further row.
     A job that opens it later uses the next generation. So no row can name a deleted object.
     """
+    return _erase_generations(table, cutoff_s, 0, dry_run)
+
+
+def _erase_generations(
+    table: TableStore, cutoff_s: float, min_generation: int, dry_run: bool
+) -> list[str]:
     lists = table.list_objects(DELETION_DIRECTORY)
     if not (expired_paths := [info.path for info in lists if info.modified_s <= cutoff_s]):
         return []
-    generation = read_generation(table) if dry_run else advance_generation(table)
-    snapshot = TableSnapshot(table.uri)
-    if not _has_ended(snapshot):
+    generation = math.inf if dry_run else advance_generation(table, min_generation)
+    if (snapshot := _load_idle_snapshot(table, dry_run)) is None:
         logger.warning(
             "the stored files of deleted inputs remain, because a job on %s is unfinished. Run "
-            "vacuum again after a job or a deletion has succeeded.",
+            "vacuum again after a job or a deletion has succeeded, or the job is cancelled.",
             table.display_uri,
         )
         return []
@@ -48,7 +54,7 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
     )
     input_ids = list(compress(input_ids, states.outcomes <= Outcome.NONE))
     uris: list[str] = []
-    is_complete = True
+    is_complete, last_generation = True, 0
     for owner in list_owners(table) if input_ids else ():
         if _resolve_uri(owner.table_uri) != _resolve_uri(table.uri):
             logger.warning(
@@ -61,30 +67,41 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
         if owner.root_uri.startswith("/"):
             SharedDirectory(owner.root_uri, table).check_marker()
         root = TableStore(owner.root_uri, timeout_s=COMMAND_TIMEOUT_S)
-        paths = _list_objects(root, owner, input_ids, generation)
+        paths = _list_objects(root, owner, input_ids)
+        last_generation = max([last_generation, *map(parse_generation, paths)])
+        paths = [path for path in paths if parse_generation(path) <= generation]
         uris += (f"{owner.root_uri}/{path}" for path in paths)
         if not dry_run:
             root.delete(paths)
+    if last_generation > generation:  # A job has started since, or the table was restored.
+        return uris + _erase_generations(table, cutoff_s, last_generation, dry_run)
     if is_complete and not dry_run:
         table.delete(expired_paths)
     return uris
 
 
-def _has_ended(snapshot: TableSnapshot) -> bool:
-    """Return whether the last writer that opened the table has made its final commit."""
-    chain, log = snapshot.chain, snapshot.log
-    return snapshot.has_committed_head and chain.summary.final_epoch >= get_last_epoch(log, chain)
+def _load_idle_snapshot(table: TableStore, dry_run: bool) -> TableSnapshot | None:
+    """Return a snapshot unless the last writer that opened the table can still commit."""
+    snapshot = TableSnapshot(table.uri)
+    closed_epoch = snapshot.chain.summary.final_epoch
+    if closed_epoch < get_last_epoch(snapshot.log, snapshot.chain) and (
+        job_id := find_cancelled_owner(table)
+    ):
+        if dry_run:
+            return snapshot
+        # No coordinator opens the table for that job again, but one may have a commit in flight.
+        closed_epoch = fence_job(table, job_id, 0)
+        snapshot = TableSnapshot(table.uri)
+    is_closed = closed_epoch >= get_last_epoch(snapshot.log, snapshot.chain)
+    return snapshot if is_closed and snapshot.has_committed_head else None
 
 
 def _resolve_uri(uri: str) -> str:
     return os.path.realpath(uri) if uri.startswith("/") else uri.rstrip("/")
 
 
-def _list_objects(
-    root: TableStore, owner: Owner, input_ids: list[str], max_generation: int
-) -> list[str]:
+def _list_objects(root: TableStore, owner: Owner, input_ids: list[str]) -> list[str]:
     listings = run_concurrently(
         partial(root.list_objects, build_input_directory(owner, input_id)) for input_id in input_ids
     )
-    paths = (info.path for listing in listings for info in listing)
-    return [path for path in paths if parse_generation(path) <= max_generation]
+    return [info.path for listing in listings for info in listing]

@@ -16,6 +16,7 @@ from headrace.storage.store import ObjectInfo
 from headrace.table.commit.error_table import BASE_COLUMN_TYPES
 from headrace.table.commit.job_owner import compute_owner, get_last_writer
 from headrace.table.commit.job_result import has_job_ended
+from headrace.table.commit.records import Outcome, get_record_epoch
 from headrace.table.delta.actions import RemoveFile, build_transaction_action, get_timestamp_ms
 from headrace.table.delta.delta_log import DeltaLog
 from headrace.table.delta.layout import COMPACTION_EPOCH, LAST_USE_PATH, parse_data_epoch
@@ -56,6 +57,8 @@ def vacuum_table(
     """
     if retention_hours is not None and retention_hours < 0:
         raise ConfigurationError(f"retention_hours={retention_hours} must not be negative")
+    if not dry_run:
+        _publish_deletions(TableSnapshot(table_uri))
     start_ms = get_timestamp_ms()
     store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
     # The listing comes first, so that the snapshot is as fresh as possible at the deletion.
@@ -65,6 +68,7 @@ def vacuum_table(
         snapshot = TableSnapshot(table_uri, tracks_files=True)
         try:
             plan = _VacuumPlan(snapshot, objects, retention_hours, start_ms)
+            deleted_ids = snapshot.list_unapplied_deletions()
         except ObjectNotFoundError:
             if snapshot.log.refresh_if_behind():  # The records have been pruned meanwhile.
                 continue
@@ -79,20 +83,42 @@ def vacuum_table(
                 f"such as {paths[0]}. Nothing was deleted, because the repair may "
                 f"need files of earlier versions. {MISSING_FILE_REMEDY}"
             )
-        compute_cutoff = partial(_compute_cutoff, snapshot.log, retention_hours, start_ms)
+        if deleted_ids:
+            raise TableError(
+                f"{store.display_uri} still has {len(deleted_ids):,} deleted inputs, because its "
+                "log was copied before their deletion. Run a job or a deletion, and vacuum again."
+            )
+        compute_cutoff = partial(_compute_cutoff, retention_hours, start_ms)
         if not dry_run:
-            log_cutoff_s = compute_cutoff([FILE_RETENTION_PROPERTY, LOG_RETENTION_PROPERTY])
+            log_cutoffs_s = {
+                log: compute_cutoff(log, [FILE_RETENTION_PROPERTY, LOG_RETENTION_PROPERTY])
+                for log in (snapshot.log, snapshot.error_table.log)
+                if log.state.metadata
+            }
             if not plan.try_execute():
                 continue
-            truncate_log(store, snapshot.log.state.version, log_cutoff_s)
-        uris = erase_stored_objects(
-            store, compute_cutoff([FILE_RETENTION_PROPERTY]), dry_run=dry_run
-        )
-        return sorted(plan.expired_paths) + uris
+            for log, cutoff_s in log_cutoffs_s.items():
+                truncate_log(store, log, cutoff_s)
+        cutoff_s = compute_cutoff(snapshot.log, [FILE_RETENTION_PROPERTY])
+        return sorted(plan.expired_paths) + erase_stored_objects(store, cutoff_s, dry_run=dry_run)
+
+
+def _publish_deletions(snapshot: TableSnapshot) -> None:
+    """Remove the error entries of a deletion that was killed after its commit."""
+    chain, error_table = snapshot.chain, snapshot.error_table
+    has_deletion = any(
+        entry.outcome == Outcome.NONE
+        for record_id, change in chain.changes.items()
+        for entry in change.entries
+        if record_id > error_table.record_id
+    )
+    if has_deletion and snapshot.has_committed_head:
+        with suppress(ObjectNotFoundError):  # The plan finds out why a file is missing.
+            error_table.publish_changes(chain.changes, get_record_epoch(chain.head_id))
 
 
 def _compute_cutoff(
-    log: DeltaLog, retention_hours: int | None, start_ms: int, property_names: Iterable[str]
+    retention_hours: int | None, start_ms: int, log: DeltaLog, property_names: Iterable[str]
 ) -> float:
     """Return the Unix time at which the retention begins, by default the longest of those named."""
     if retention_hours is not None:

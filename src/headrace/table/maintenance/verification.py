@@ -35,7 +35,6 @@ from headrace.table.reading.data_files import (
     open_file,
 )
 from headrace.table.reading.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
-from headrace.table.repair.missing_files import list_unapplied_deletions
 from headrace.table.repair.reconciliation import compare_files
 from headrace.table.writing.parquet_metadata import has_page_checksum
 
@@ -118,7 +117,8 @@ def _check_next_job(snapshot: TableSnapshot, report: VerificationReport) -> None
             if log.state.metadata:
                 check_constraints(log)
         check_tickets(snapshot.store)
-        list_unapplied_deletions(snapshot.store, snapshot.log, snapshot.chain)
+        if input_ids := snapshot.list_unapplied_deletions():
+            report.add_violation("inputs whose deletion the log lacks", len(input_ids), input_ids)
     except TableError as error:
         report.add_violation("reasons for which a job refuses the table", 1, [str(error)])
 

@@ -4,16 +4,18 @@
 """
 
 from collections.abc import Iterator
+from itertools import compress
 
 from msgspec import Struct
 
 from headrace.storage.uri import redact_input_id
 from headrace.table.commit.error_table import ErrorRow, ErrorTable
 from headrace.table.commit.record_chain import load_chain
-from headrace.table.commit.records import RECORD_ID_TRANSACTION, Totals
+from headrace.table.commit.records import RECORD_ID_TRANSACTION, Outcome, Totals
 from headrace.table.delta.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.table.reading.error_causes import merge_parts, split_message
+from headrace.table.repair.missing_files import list_unapplied_deletions
 
 MAX_EXAMPLE_COUNT = 5
 # Beyond this many causes, further messages are grouped by stage and error type alone.
@@ -58,6 +60,21 @@ class TableSnapshot:
     def totals(self) -> Totals:
         """The counts over all jobs and manifests."""
         return self.chain.summary.table_totals
+
+    def list_unapplied_deletions(self) -> list[str]:
+        """Return the deleted inputs that still have an outcome, in a copy whose log is older."""
+        input_ids = list_unapplied_deletions(self.store, self.log, self.chain)
+        if not input_ids:
+            return []
+        (log := DeltaLog(self.store)).refresh()
+        if log.state.nonce != self.log.state.nonce:  # The deletion may follow the snapshot.
+            return []
+        if not self.has_committed_head:  # The index does not describe this log.
+            return input_ids
+        from headrace.table.index.search import search_index  # It imports pyarrow.
+
+        states = search_index(self.store, self.chain, lambda index: index.find_ids(input_ids))
+        return list(compress(input_ids, states.outcomes > Outcome.NONE))
 
     def iterate_error_ids(self) -> Iterator[list[str]]:
         """Yield the id of every input that has an error entry."""

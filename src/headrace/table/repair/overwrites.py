@@ -12,6 +12,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from headrace.digests import digest_array
+from headrace.protocol.messages.outcome import unpack_input_ids
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.delta.table_store import TableStore
 from headrace.table.index.id_join import IdJoin
@@ -39,9 +40,12 @@ def iterate_overwritten_ids(store: TableStore, overwrites: list[Overwrite]) -> I
     """Yield batches of the inputs whose values `overwrites` have changed, and not changed back."""
     comparisons, row_count = [], 0
     for overwrite in overwrites:
-        with suppress(ObjectNotFoundError):  # VACUUM has deleted the previous values.
+        try:
             old_names, old_count = _read_footers(store, overwrite.removed_paths)
             new_names, new_count = _read_footers(store, overwrite.added_paths)
+        except ObjectNotFoundError:  # VACUUM has deleted the values, so any may have changed.
+            yield from iterate_file_ids(store, overwrite.added_paths)
+        else:
             # Columns that the commit adds or drops do not count.
             comparisons.append((overwrite, old_names & new_names))
             row_count += old_count + new_count
@@ -53,6 +57,14 @@ def iterate_overwritten_ids(store: TableStore, overwrites: list[Overwrite]) -> I
                 join.add_rows(input_ids, digest=digests)
         for partition in join.iterate_partitions():
             yield partition.input_ids.filter(partition.sum_by_id("digest") != 0).to_pylist()
+
+
+def iterate_file_ids(store: TableStore, paths: list[str]) -> Iterator[list[str]]:
+    """Yield batches of the inputs in those of `paths` that exist."""
+    for path in paths:
+        with suppress(ObjectNotFoundError):  # It was replaced, and VACUUM has deleted it.
+            for entry in data_files.index_files(store, [path]):
+                yield unpack_input_ids(entry.packed_input_ids)
 
 
 def _iterate_row_digests(

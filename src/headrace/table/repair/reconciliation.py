@@ -7,7 +7,7 @@ RESTORE or an overwritten commit. This reads the whole index and the files that 
 
 from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator, Set
-from contextlib import closing, suppress
+from contextlib import closing
 from itertools import chain as chain_iterables
 from itertools import compress, islice, starmap
 from pathlib import Path
@@ -16,7 +16,6 @@ from typing import NamedTuple
 import numpy as np
 
 from headrace.protocol.messages.outcome import pack_input_ids, unpack_input_ids
-from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.commit.record_chain import RecordChain
 from headrace.table.commit.records import (
     EPOCH_TRANSACTION,
@@ -36,7 +35,12 @@ from headrace.table.index.id_join import IdJoin
 from headrace.table.index.lineage import FileLineage
 from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.reading.data_files import index_files
-from headrace.table.repair.overwrites import Overwrite, is_overwrite, iterate_overwritten_ids
+from headrace.table.repair.overwrites import (
+    Overwrite,
+    is_overwrite,
+    iterate_file_ids,
+    iterate_overwritten_ids,
+)
 
 _COLUMNS = {"row_count": np.int64} | dict.fromkeys(
     ["is_lost", "is_undone", "is_found", "is_unlocated"], np.int8
@@ -215,10 +219,7 @@ def iterate_undone_ids(
             if entry.outcome == Outcome.OUTPUT and entry.row_counts:
                 yield unpack_input_ids(entry.packed_input_ids)
     yield from iterate_overwritten_ids(store, insertions.overwrites)
-    for path in insertions.paths:
-        with suppress(ObjectNotFoundError):  # It was replaced, and VACUUM has deleted it.
-            for entry in index_files(store, [path]):
-                yield unpack_input_ids(entry.packed_input_ids)
+    yield from iterate_file_ids(store, insertions.paths)
 
 
 def iterate_merge_entries(

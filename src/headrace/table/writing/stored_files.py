@@ -49,9 +49,9 @@ def read_generation(table: TableStore) -> int:
     return max(map(int, filter(str.isdecimal, names)), default=0)
 
 
-def advance_generation(table: TableStore) -> int:
-    """Return the current generation, which no job that opens `table` from now on will use."""
-    generation = read_generation(table)
+def advance_generation(table: TableStore, min_generation: int) -> int:
+    """Return the last generation that no job that opens `table` from now on will use."""
+    generation = max(read_generation(table), min_generation)
     table.put_if_absent(f"{_GENERATION_DIRECTORY}/{generation + 1}", b"")
     return generation
 
