@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
 
@@ -206,13 +206,12 @@ class ObjectStore:
         """Yield at least the keys above `offset`. Only a service that sorts can skip the others."""
         if offset and not self._bucket.is_known_to_sort:
             listing = self._request_keys(directory, "")
-            yield from (first_objects := list(islice(listing, MIN_SORTED_PATH_COUNT)))
+            first_objects = list(islice(listing, MIN_SORTED_PATH_COUNT))
             keys = [info.path for info in first_objects]
             if len(keys) < MIN_SORTED_PATH_COUNT or not self._check_offset(directory, keys):
-                yield from listing
+                yield from chain(first_objects, listing)
                 return
             self._bucket.is_known_to_sort = True
-            offset = max(offset, keys[-1])
         yield from self._request_keys(directory, offset)
 
     def _check_offset(self, directory: str, keys: list[str]) -> bool:
