@@ -489,3 +489,26 @@ def test_result_in_one_table_ends_a_job_of_several(tmp_path):
 
     with pytest.raises(JobEndedError):
         check_no_result(first, "job", [second])
+
+
+@pytest.mark.parametrize("restored_name", [None, "first", "second"])
+def test_success_counts_only_if_every_table_has_it(tmp_path, restored_name):
+    tables, versions = [tmp_path / "first", tmp_path / "second"], OLD | {"c": TWO_ROWS}
+    status = hr.JobStatus(job_id="job", state="succeeded", table_uri=str(tables[0]))
+    for table in tables:
+        run_job(table, OLD)
+        shutil.copytree(table, tmp_path / "backup")
+        run_job(table, versions, job_id="job")
+        write_result(TableStore(str(table)), status, 2)
+        shutil.rmtree(table if table.name == restored_name else tmp_path / "backup")
+        if table.name == restored_name:
+            (tmp_path / "backup").rename(table)
+    first, second = (TableStore(str(table)) for table in tables)
+
+    with nullcontext() if restored_name else pytest.raises(JobEndedError):
+        check_no_result(first, "job", [second])
+    for table in tables if restored_name else ():
+        if table.name != restored_name:
+            assert find_unfinished_job(TableStore(str(table))) is None
+        run_job(table, versions, job_id="job")
+        assert_current(table, versions)

@@ -6,7 +6,6 @@ superseded, nor one to which a client submits the job again.
 
 from collections.abc import Sequence
 from functools import partial
-from itertools import starmap
 
 import msgspec
 from msgspec.structs import replace
@@ -15,10 +14,9 @@ from headrace.errors import TableError
 from headrace.protocol.messages.outcome import unpack_input_ids
 from headrace.protocol.messages.status import JobStatus
 from headrace.table.commit.error_table import ErrorTable
-from headrace.table.commit.job_marker import read_marker
 from headrace.table.commit.job_owner import Writer, compute_owner, get_last_writer
 from headrace.table.commit.record_chain import RecordChain, load_chain
-from headrace.table.commit.records import EPOCH_TRANSACTION, Outcome, get_record_epoch
+from headrace.table.commit.records import EPOCH_TRANSACTION, Outcome
 from headrace.table.delta.delta_log import DeltaLog, load_snapshot
 from headrace.table.delta.layout import PROGRESS_DIRECTORY, build_ticket_path
 from headrace.table.delta.table_store import TableStore, run_concurrently
@@ -107,21 +105,21 @@ def restore_result(store: TableStore, status: JobStatus) -> None:
 def check_no_result(
     store: TableStore, job_id: str, other_stores: Sequence[TableStore] = ()
 ) -> None:
-    """Raise `JobEndedError` if one of the job's tables holds its result.
+    """Raise `JobEndedError` if one table holds the job's cancellation, or all hold its success.
 
-    A result is written only after the job's last commit to any of them.
+    Otherwise delete its results, so that it can open each table again.
     """
     path, stores = _build_path(job_id), (store, *other_stores)
     stored = run_concurrently(partial(item.read_json, path, _Result) for item in stores)
     results = [(item, result) for item, result in zip(stores, stored, strict=True) if result]
-    successes = [(item, result) for item, result in results if result.status.state == "succeeded"]
-    unconfirmed = [item for item, result in zip(stores, stored, strict=True) if not result]
-    if (
-        results
-        and all(starmap(_is_table_complete, successes))
-        and not (successes and any(_lacks_final_commit(item, job_id) for item in unconfirmed))
-    ):
+    for _, result in results:
+        if result.status.state != "succeeded":
+            raise JobEndedError(result.status)
+    complete_stores = [item for item, result in results if _is_table_complete(item, result)]
+    if len(complete_stores) == len(stores):
         raise JobEndedError(results[0][1].status)
+    for item in complete_stores:  # No later job must wait for this one unless it resumes.
+        write_end(item, job_id)
     for item, _ in results:
         item.delete([path])
 
@@ -159,18 +157,6 @@ def _is_table_complete(store: TableStore, result: _Result) -> bool:
     epoch = chain.summary.collected_epoch
     states = {"": snapshot, error_table.log.prefix: error_table.log.state}
     return not any(find_missing_files(store, *item, epoch) for item in states.items())
-
-
-def _lacks_final_commit(store: TableStore, job_id: str) -> bool:
-    """Return whether a table without the job's result is a backup from before the job's end."""
-    (log := DeltaLog(store)).refresh()
-    if log.state.version < 0 or (marker := read_marker(store, job_id)) is None:
-        return True
-    if get_last_writer(log).ticket > marker.ticket:
-        return False  # A later job decides what the table has.
-    chain = load_chain(store, log)
-    is_final = chain.summary.final_epoch == get_record_epoch(chain.head_id)
-    return bool(chain.lost_record_id) or not (chain.summary.job_id == job_id and is_final)
 
 
 def _has_diverged(log: DeltaLog, result: _Result) -> bool:
