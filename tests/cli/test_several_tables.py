@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import subprocess
 import sys
 
@@ -12,8 +13,9 @@ import headrace as hr
 from headrace.cli.rendering import print_job
 from headrace.protocol.messages.status import TableStatus
 from tests.support.cluster_status import build_job, build_stage
-from tests.support.commands import build_environment, run_headrace
+from tests.support.commands import HEADRACE_COMMAND, build_environment, run_headrace
 from tests.support.exports import read_table
+from tests.support.node_processes import TIMEOUT_S, NodeProcesses, wait_until
 
 PIPELINE_SOURCE = """
 import headrace as hr
@@ -194,3 +196,23 @@ def test_take_returns_the_rows_of_each_table(project):
 
     assert output == "3 [{'value': 2}]\n"
     assert not (project / "doubles").exists()
+
+
+@pytest.mark.slow
+def test_interrupted_deletion_continues_in_every_table(project):
+    run_command(project, "run", expected_code=3)
+    with NodeProcesses(project) as nodes:
+        nodes.start_coordinator()
+        # Without a worker, no deletion can rewrite a file and end.
+        arguments = ("delete", "pipeline.py", "a", f"--address={nodes.address}")
+        command = nodes.start_process(*HEADRACE_COMMAND, *arguments)
+        wait_until(lambda: nodes.read_log(command).count("submitted job") == len(TABLE_NAMES))
+
+        command.send_signal(signal.SIGINT)
+
+        assert command.wait(TIMEOUT_S) == 130
+        job_ids = re.findall(r"headrace cancel (\w+)", nodes.read_log(command))
+        nodes.start_worker()
+        for job_id, name in zip(job_ids, TABLE_NAMES, strict=True):
+            nodes.client.get_job(job_id).wait(TIMEOUT_S)
+            assert "a" not in {row["input_id"] for row in read_table(str(project / name))}

@@ -24,6 +24,7 @@ from headrace.cli.pipeline_file import (
 )
 from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
 from headrace.client.client import Client
+from headrace.client.job import Job
 from headrace.client.output import escape_control_characters, print_notice
 from headrace.errors import ConfigurationError, HeadraceError
 from headrace.protocol.messages.job import Compaction, Deletion, JobSpec, StageSpec, TableSpec
@@ -75,19 +76,50 @@ _address_option = click.option(
 )
 
 
-def _run_maintenance_job(
-    table_uri: str, operation: Compaction | Deletion, address: str, no_tls: bool
-) -> JobStatus:
-    spec = JobSpec(
-        source=ItemSource([], [], []),
-        stages=[StageSpec(name="write", kind="write")],
-        tables=[TableSpec(uri=table_uri.rstrip("/"))],
-        maintenance=operation,
-    )
-    job = Client(address, use_tls=not no_tls).submit_spec(spec)
-    with explain_interruption(f"The job continues. To stop it: headrace cancel {job.job_id}"):
-        print_notice(f"submitted job {job.job_id} to {address}")
-        return job.wait()
+def _run_maintenance_jobs(
+    target: _Target,
+    operation: Compaction | Deletion,
+    client: Client,
+    report_status: Callable[[JobStatus], None],
+) -> None:
+    """Submit the jobs of all tables before waiting, so that each precedes any later submission."""
+    jobs: dict[str, Job] = {}
+    errors: dict[str, HeadraceError] = {}
+
+    def wait_for_job(table_uri: str) -> None:
+        if table_uri in errors:
+            raise errors[table_uri]
+        report_status(jobs[table_uri].wait())
+
+    try:
+        for table_uri in target.table_uris:
+            spec = JobSpec(
+                source=ItemSource([], [], []),
+                stages=[StageSpec(name="write", kind="write")],
+                tables=[TableSpec(uri=table_uri.rstrip("/"))],
+                maintenance=operation,
+            )
+            try:
+                jobs[table_uri] = job = client.submit_spec(spec)
+                print_notice(f"submitted job {job.job_id} to {client.address}")
+            except HeadraceError as error:
+                errors[table_uri] = error
+        _process_tables(target, wait_for_job)
+    except KeyboardInterrupt:
+        with explain_interruption(_describe_submissions(target, jobs)):
+            raise
+
+
+def _describe_submissions(target: _Target, jobs: dict[str, Job]) -> str:
+    lines = []
+    for table_uri in target.table_uris:
+        name = f" for {redact_text(table_uri)}" if len(target.table_uris) > 1 else ""
+        lines.append(
+            f"The job{name} continues. To stop it: headrace cancel {jobs[table_uri].job_id}"
+            if table_uri in jobs
+            else f"No job{name} was confirmed. Run the command again."
+        )
+    return "\n".join(lines)
 
 
 @click.command("errors", cls=TableCommand)
@@ -220,19 +252,24 @@ def delete_rows(
     if not input_ids and id_file is None:
         raise click.UsageError("expected an INPUT_ID or --ids-from")
     unique_ids = sorted({*input_ids, *(line.removesuffix("\n") for line in id_file or ())} - {""})
-    _process_tables(target, lambda uri: _delete_ids(uri, unique_ids, missing_ok, address, no_tls))
 
+    def report_status(status: JobStatus) -> None:
+        _report_deletion(status.message, status.unknown_input_ids, missing_ok)
 
-def _delete_ids(
-    table_uri: str, input_ids: list[str], missing_ok: bool, address: str | None, no_tls: bool
-) -> None:
-    from headrace.table.commit.deletion import delete_locally, describe_deletion
+    def delete_from_table(table_uri: str) -> None:
+        from headrace.table.commit.deletion import delete_locally, describe_deletion
+
+        message, unknown_ids = describe_deletion(unique_ids, delete_locally(table_uri, unique_ids))
+        _report_deletion(message, unknown_ids, missing_ok)
 
     if address:
-        status = _run_maintenance_job(table_uri, Deletion(input_ids), address, no_tls)
-        message, unknown_ids = status.message, status.unknown_input_ids
+        client = Client(address, use_tls=not no_tls)
+        _run_maintenance_jobs(target, Deletion(unique_ids), client, report_status)
     else:
-        message, unknown_ids = describe_deletion(input_ids, delete_locally(table_uri, input_ids))
+        _process_tables(target, delete_from_table)
+
+
+def _report_deletion(message: str, unknown_ids: list[str], missing_ok: bool) -> None:
     print_text(message)
     for input_id in unknown_ids:
         print_text(f"  {redact_input_id(input_id)!r}")
@@ -261,15 +298,15 @@ def compact_files(target: _Target, target_size: int, address: str | None, no_tls
         raise click.BadParameter("expected a positive size", param_hint="--target-size")
 
     def compact_one_table(table_uri: str) -> None:
-        if address:
-            status = _run_maintenance_job(table_uri, Compaction(target_size), address, no_tls)
-            print_text(status.message)
-        else:
-            from headrace.table.maintenance.compaction import compact_table
+        from headrace.table.maintenance.compaction import compact_table
 
-            print_text(str(compact_table(table_uri, target_size_bytes=target_size)))
+        print_text(str(compact_table(table_uri, target_size_bytes=target_size)))
 
-    _process_tables(target, compact_one_table)
+    if address:
+        client, operation = Client(address, use_tls=not no_tls), Compaction(target_size)
+        _run_maintenance_jobs(target, operation, client, lambda status: print_text(status.message))
+    else:
+        _process_tables(target, compact_one_table)
 
 
 @click.command("vacuum", cls=TableCommand)
