@@ -4,6 +4,7 @@ import concurrent.futures
 import importlib
 import multiprocessing
 import os
+import shutil
 import subprocess
 import sys
 
@@ -13,6 +14,7 @@ import psutil
 import pytest
 
 import headrace as hr
+from headrace.worker.environments.required_modules import omit_required_modules
 from tests.support.commands import run_headrace
 from tests.support.node_processes import TIMEOUT_S, NodeProcesses, wait_until
 from tests.support.wheels import build_wheel
@@ -278,3 +280,45 @@ def test_job_gets_the_latest_build_of_an_unchanged_version(submit_job, tmp_path,
         job = submit_job(read_version, publish(tmp_path / "project", build))
 
         assert read_values(job) == {build}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_local", [False, True])
+def test_requirement_precedes_a_checkout_beside_the_script(tmp_path, is_local):
+    wheel_path = build_wheel(tmp_path, "sample_library", "2", "def f(): return 'wheel'")
+    (tmp_path / "requirements.txt").write_text(str(wheel_path))
+    (tmp_path / "sample_library.py").write_text("VERSION = '3'\ndef f(): return 'checkout'")
+    (tmp_path / "pipeline.py").write_text(
+        "import headrace as hr, sample_library\n"
+        "def describe(row):\n"
+        "    return {'value': f'{sample_library.f()} {sample_library.VERSION}'}\n"
+        "pipeline = hr.from_items([1]).map(describe).write_delta('table')\n"
+    )
+    arguments = ("run", "pipeline.py", "--requirements=requirements.txt")
+
+    with NodeProcesses(tmp_path) as nodes:
+        if is_local:
+            run_headrace(tmp_path, *arguments, "--memory=512MiB", "--cpus=1")
+        else:
+            nodes.start_coordinator()
+            nodes.start_worker(PYTHONSAFEPATH="1")
+            run_headrace(tmp_path, *arguments, **nodes.environment)
+
+    assert polars.read_delta(str(tmp_path / "table"))["value"].to_list() == ["wheel 2"]
+
+
+def test_archive_omits_the_required_modules_that_the_worker_has(tmp_path, monkeypatch):
+    dependencies = ["helper-library>=1", "optional-library; extra == 'more'"]
+    files = {"namespace/theirs.py": ""}
+    for name in ("sample_library", "helper_library", "optional_library"):
+        is_root = name == "sample_library"
+        path = build_wheel(
+            tmp_path, name, "1", "", dependencies * is_root, files if is_root else {}
+        )
+        shutil.unpack_archive(path, tmp_path / "site", "zip")
+    monkeypatch.syspath_prepend(tmp_path / "site")
+    kept_paths = ["namespace/mine.py", "optional_library.py"]
+    paths = [*kept_paths, "namespace/theirs.py", "helper_library.py", "sample_library/new.py"]
+
+    assert omit_required_modules(paths, "--no-index\nSample.Library==1", []) == kept_paths
+    assert omit_required_modules(paths, "sample-library[more]", []) == kept_paths[:1]

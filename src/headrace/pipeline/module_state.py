@@ -21,7 +21,11 @@ from headrace.errors import ConfigurationError
 from headrace.pipeline.analysis.bytecode import get_closure
 from headrace.pipeline.analysis.hashing import MARSHAL_VERSION, SCALAR_TYPES, GraphHasher
 from headrace.pipeline.analysis.imported_objects import MAX_MEMBER_COUNT, Location, get_members
-from headrace.pipeline.analysis.local_modules import is_library_class, is_library_module
+from headrace.pipeline.analysis.local_modules import (
+    is_library_class,
+    is_library_module,
+    is_replaced_module,
+)
 from headrace.pipeline.analysis.model_structure import describe_layers
 from headrace.pipeline.analysis.object_state import (
     describe_class,
@@ -204,12 +208,18 @@ def restore_variables(variables: dict[Location, Variable]) -> None:
     Raises:
         ConfigurationError: Such a value was not sent, or cannot be loaded.
     """
-    lazy_locations = [key for key, item in variables.items() if item.is_lazy and _is_unset(key)]
+    lazy_locations = [
+        key
+        for key, item in variables.items()
+        if item.is_lazy and not is_replaced_module(key[0]) and _is_unset(key)
+    ]
     assigned_names = []
     # An initializer may read any other variable, and sets up the members of its own.
     initializers = {key: item.initializer_name for key, item in variables.items()}
     for location in sorted(variables, key=lambda key: bool(initializers.get(key[:2]))):
         if location in _restored_locations or any(location[: len(k)] == k for k in lazy_locations):
+            continue
+        if is_replaced_module(location[0]):
             continue
         name = ".".join(map(str, location))
         module = importlib.import_module(location[0])  # Its errors are not about this variable.

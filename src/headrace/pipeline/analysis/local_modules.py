@@ -1,5 +1,6 @@
 """Telling the user's modules from installed ones, and finding their source files."""
 
+import importlib
 import os
 import re
 import site
@@ -34,6 +35,23 @@ def is_library_module(name: object) -> bool:
         or is_library_module(package)
         or (bool(locations) and all(map(is_library_path, locations)))
     )
+
+
+@cache
+def is_replaced_module(name: str) -> bool:
+    """Return whether this executor imports a job's requirement for the client's module `name`.
+
+    Only a local package with native code is otherwise imported from an installed copy.
+    """
+    parts = name.split(".")
+    if parts[0] in sys.stdlib_module_names:
+        return False
+    for length in range(1, len(parts) + 1):
+        module = importlib.import_module(".".join(parts[:length]))
+        if filename := getattr(module, "__file__", None):  # A namespace package has none.
+            directories = map(Path, getattr(module, "__path__", ()))
+            return is_library_path(filename) and not any(any(d.rglob("*.so")) for d in directories)
+    return False
 
 
 def find_local_module(namespace: dict[str, Any]) -> ModuleType | None:

@@ -40,6 +40,7 @@ from headrace.storage.uri import redact_text
 from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.environments.manager import EnvironmentManager, InstallationError
+from headrace.worker.environments.required_modules import omit_required_modules
 from headrace.worker.observation.exemptions import list_exempt_paths
 from headrace.worker.observation.survey import answer_survey
 from headrace.worker.runtime.idle_clock import IdleClock
@@ -340,7 +341,7 @@ class _WorkerServer:
             await asyncio.to_thread(restore_scratch_directory, self._scratch_directory)
             if (job_paths := await self._activate_environment(run)) is None:
                 return
-            await asyncio.to_thread(_extract_modules, run.module_archive, directory / "modules")
+            await asyncio.to_thread(_extract_modules, run, job_paths, directory / "modules")
         except OSError as error:
             message = f"cannot write to the scratch directory: {error}"
             self._send_to_coordinator(control.ReportFault(run.run_id, message))
@@ -416,9 +417,12 @@ class _WorkerServer:
                     await asyncio.sleep(events.TICK_INTERVAL_S)
 
 
-def _extract_modules(archive: bytes, directory: Path) -> None:
+def _extract_modules(run: control.StartRun, job_paths: list[str], directory: Path) -> None:
     directory.parent.mkdir(mode=0o700)
     directory.mkdir()
-    if archive:
-        with zipfile.ZipFile(io.BytesIO(archive)) as zip_file:
-            zip_file.extractall(directory)
+    if run.module_archive:
+        with zipfile.ZipFile(io.BytesIO(run.module_archive)) as zip_file:
+            paths = zip_file.namelist()
+            if run.requirements:
+                paths = omit_required_modules(paths, run.requirements.text, job_paths)
+            zip_file.extractall(directory, paths)
