@@ -370,7 +370,7 @@ def test_success_does_not_count_if_other_commits_have_reached_its_version(tmp_pa
 
 
 @pytest.mark.parametrize("state", ["deleted", "unopened", "unfinished", "finished", "superseded"])
-def test_success_in_one_table_counts_only_if_the_other_has_the_final_commit(tmp_path, state):
+def test_success_in_one_table_does_not_count_for_another(tmp_path, state):
     first, second = tmp_path / "first", tmp_path / "second"
     run_job(first, OLD, job_id="job")
     status = hr.JobStatus(job_id="job", state="succeeded", table_uri=str(first))
@@ -379,13 +379,14 @@ def test_success_in_one_table_counts_only_if_the_other_has_the_final_commit(tmp_
         run_job(second, {"c": TWO_ROWS})
     if state == "unfinished":
         TableRun(second, OLD, job_id="job").close()
-    if has_ended := state in ("finished", "superseded"):
+    if state in ("finished", "superseded"):
         run_job(second, OLD, job_id="job")
     if state == "superseded":
         run_job(second, NEW)
 
-    with pytest.raises(JobEndedError) if has_ended else nullcontext():
-        check_no_result(TableStore(str(first)), "job", [TableStore(str(second))])
+    check_no_result(TableStore(str(first)), "job", [TableStore(str(second))])
+
+    assert not (first / "_headrace/results/job").exists()
 
 
 def test_success_counts_after_a_compaction_that_preceded_its_result(tmp_path):
