@@ -198,3 +198,27 @@ def test_segment_after_a_join_of_open_gops_has_the_indices_of_a_full_decode(
     rows = list(VideoDecoder(start_column="start")(row))
 
     np.testing.assert_equal(rows, [{**item, "start": row["start"]} for item in expected_rows])
+
+
+@pytest.mark.parametrize("trust_index", [False, True])
+@pytest.mark.parametrize("container_format", ["mp4", "matroska"])
+def test_keyframes_without_a_declared_reorder_depth_have_the_times_of_a_full_decode(
+    container_format, trust_index
+):
+    def time_in_decoding_order(packets):
+        for index, packet in enumerate(packets):
+            packet.pts = packet.dts = index * packet.duration
+        return packets
+
+    parameters = "keyint=10:bframes=2:b-adapt=0:b-pyramid=none:scenecut=0"
+    data = encode_video(build_noise(50), codec_attributes={"options": {"x264-params": parameters}})
+    offset = data.index(b"avcC") + 12
+    sequence_set = data[offset : offset + int.from_bytes(data[offset - 2 : offset])]
+    data = copy_packets(data, container_format, time_in_decoding_order)
+    data = data.replace(sequence_set, remove_vui(sequence_set))
+
+    rows = list(VideoDecoder(keyframes_only=True, trust_index=trust_index)({"data": data}))
+
+    all_rows = list(VideoDecoder()({"data": data}))
+    assert len(rows) == 5
+    np.testing.assert_equal(rows, [all_rows[row["frame_index"]] for row in rows])

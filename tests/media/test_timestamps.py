@@ -14,6 +14,7 @@ from headrace.media.video import VideoDecoder
 from tests.support.media_files import (
     build_noise,
     build_tone,
+    copy_packets,
     encode_audio,
     encode_video,
     make_encoder_deterministic,
@@ -584,3 +585,19 @@ def test_mpeg_ps_has_exact_times_for_any_packet_sizes(container_format, codec, b
         data = encode_video(pictures, container_format=container_format, **options)
 
         assert list_times(data) == pytest.approx(np.arange(30) / 25), f"seed={seed}"
+
+
+def test_audio_packet_with_several_frames_has_their_times():
+    def join_packets(packets):
+        for group in (packets[:20], packets[20:]):
+            packet = av.Packet(b"".join(map(bytes, group)))
+            packet.pts = packet.dts = group[0].pts
+            packet.duration = sum(item.duration for item in group)
+            packet.time_base, packet.is_keyframe = group[0].time_base, True
+            yield packet
+
+    data = encode_audio(build_tone(4, SAMPLE_RATE), SAMPLE_RATE, "mp4", "flac")
+
+    rows = AudioDecoder()({"data": copy_packets(data, "mp4", join_packets)})
+
+    assert [row["timestamp_s"] for row in rows] == [0, 1, 2, 3]

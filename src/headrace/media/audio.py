@@ -99,9 +99,9 @@ class AudioDecoder(Decoder):
             if (source := self._open_source(file, damage, cleanup)) is None:
                 return
             timed_frames = AudioRunDecoder(source, damage).decode_frames()
-            labeled_frames = _label_with_section_start(timed_frames, end_s)
+            labeled_frames = _label_with_section(timed_frames, end_s)
             time_s = 0.0
-            for section_s, section in itertools.groupby(labeled_frames, key=lambda pair: pair[1]):
+            for (_, section_s), section in itertools.groupby(labeled_frames, lambda pair: pair[1]):
                 frames = self._resample_frames(frame for frame, _ in section)
                 start, stop = (self._count_samples(t - section_s) for t in (start_s, end_s))
                 windows = _cut_windows(_slice_samples(frames, start, stop), window_length)
@@ -199,26 +199,27 @@ def _cut_windows(chunks: Iterable[memoryview], window_length: int) -> Iterator[b
         yield buffer[:]
 
 
-def _label_with_section_start(
+def _label_with_section(
     timed_frames: Iterable[tuple["AudioFrame", float]], stop_s: float
-) -> Iterator[tuple["AudioFrame", float]]:
-    """Pair each frame with the start time of its gapless section, as far as `stop_s` needs.
+) -> Iterator[tuple["AudioFrame", tuple[int, float]]]:
+    """Pair each frame with the index and the start of its gapless section, as far as `stop_s`.
 
     Filling a gap with silence instead would let one timestamp cause unbounded output. Samples
     that overlap, as at each join of compressed audio, are kept and also start a section.
+    Several sections have one start where a muxer gave all packets before a cut the cut's time.
     """
-    start_s = end_s = -math.inf
+    section, end_s = (0, -math.inf), -math.inf
     for (frame, time_s, duration_s, preceding_s), later in _add_lookahead(timed_frames):
         is_overlap = end_s - time_s > _MAX_GAP_S and bool(later)
         if is_overlap:  # Unless a later timestamp, as at the end of a burst, leaves room.
             offset_s = max(item.time_s - item.preceding_s for item in later)
             is_overlap = end_s - (preceding_s + offset_s) > _MAX_GAP_S
         if is_overlap or time_s - end_s > _MAX_GAP_S:
-            start_s = end_s = time_s
+            section, end_s = (section[0] + 1, time_s), time_s
         if min(time_s, end_s) > stop_s + _MAX_FILTER_S:
             return
         end_s += duration_s
-        yield frame, start_s
+        yield frame, section
 
 
 class _TimedFrame(NamedTuple):

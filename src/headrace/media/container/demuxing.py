@@ -17,19 +17,25 @@ from headrace.media.validation.trailers import RAW_FORMATS, copy_packet, remove_
 _IVF_HEADER = re.compile(rb"DKIF")
 
 
-def demux_stream(source: OpenStream, on_error: Callable[[str], None]) -> Iterator["av.Packet[Any]"]:
+def demux_stream(
+    source: OpenStream,
+    on_error: Callable[[str], None],
+    on_restart: Callable[[], None] = lambda: None,
+) -> Iterator["av.Packet[Any]"]:
     """Yield the packets of the stream that have data, without the restarts of an MPEG clock."""
     if source.has_discontinuities:
         packets = demux_program(source, on_error)
         if source.stream.type == "video":
             packets = repair_timestamps(packets, source)
-        packets = remove_restarts(packets)
+        packets = remove_restarts(packets, on_restart)
         return (packet for packet in packets if packet.stream_index == source.stream.index)
     if source.format_name == "ivf":
         return _read_ivf_packets(source, on_error)
     packets = _read_packets(source, [source.stream], on_error)
     if source.format_name == "mov" and not source.stream.frames:
         return _reveal_later_recordings(packets)
+    if source.edited_track:
+        return source.edited_track.correct_packets(packets, source.file)
     if source.format_name in RAW_FORMATS:
         return remove_trailer(packets, source.stream.cctx.name)
     return packets

@@ -1,11 +1,10 @@
 """The timestamps and flags of a video's packets, obtained without decoding."""
 
-import io
 import itertools
 from collections.abc import Iterable
 from contextlib import suppress
 from operator import attrgetter
-from typing import Any, BinaryIO, NamedTuple
+from typing import NamedTuple
 
 import av
 import av.logging
@@ -13,13 +12,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.errors import MediaError
+from headrace.media.container.cuts import MAX_REORDER_DEPTH
 from headrace.media.container.files import preserve_offset
+from headrace.media.container.mp4_boxes import find_sample_boxes, read_composition_offsets
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream
-from headrace.media.container.timestamps import MAX_REORDER_DEPTH, StreamClock
+from headrace.media.container.timestamps import StreamClock
 from headrace.media.validation.damage import DamageLog
-from headrace.media.validation.declared_size import iterate_boxes, read_at
+from headrace.media.validation.declared_size import read_at
 from headrace.media.validation.order_counts import OrderCount
+from headrace.media.validation.output_order import is_h264_reordered
 from headrace.media.validation.parameter_sets import ParameterTracker
 
 _Entry = tuple[int, int, int, bool, bool]
@@ -66,6 +68,8 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
     stream, file = source.stream, source.file
     if source.format_name != "mov" or not 0 < stream.frames == len(stream.index_entries):
         return None
+    if source.edited_track:
+        return None
     entries = stream.index_entries
     get_fields = attrgetter("timestamp", "pos", "size", "is_keyframe", "is_discard")
     table = _build_table(map(get_fields, entries), {})
@@ -73,11 +77,11 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
     if (np.diff(table.offsets) <= 0).any() or table.sizes.min() <= 0:
         return None
     with preserve_offset(file):
-        boxes = _find_sample_boxes(file, stream.index)
+        boxes = find_sample_boxes(file, stream.index)
         # Each sample description is a codec record, and only demuxing shows where it changes.
         if b"stsd" not in boxes or read_at(file, boxes[b"stsd"][0] + 4, 4) != (1).to_bytes(4):
             return None
-        delays = _read_composition_offsets(file, boxes.get(b"ctts"), len(entries))
+        delays = read_composition_offsets(file, boxes.get(b"ctts"), len(entries))
     is_complete = table.offsets[-1] + table.sizes[-1] <= (source.container.size or 0)
     if delays is None or not is_complete or not source.has_declared_size:
         return None
@@ -104,11 +108,22 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
     order_counts: dict[int, OrderCount] = {}
     parameters = ParameterTracker(source.stream.cctx)
     late_count, has_exact_ranges = 0, source.format_name == "mov"
+    may_hide_reordering, previous_headers = source.stream.cctx.name == "h264", None
     try:
         for packet in reader.scan_packets():
+            if source.follows_jump(len(entries)):
+                return None
             headers = parameters.inspect_packet(packet)
             if packet.pts is None or not parameters.has_independent_keyframes:
                 return None
+            may_hide_reordering &= not entries or packet.pts > entries[-1][0]
+            if (
+                may_hide_reordering
+                and previous_headers
+                and is_h264_reordered(parameters, previous_headers, headers)
+            ):
+                return None
+            previous_headers = headers
             # After a join just beyond the segment, the decoder may return later frames first.
             is_counted = packet.is_keyframe and late_count <= MAX_REORDER_DEPTH
             if is_counted and (order_count := parameters.parse_order_count(headers)):
@@ -117,7 +132,8 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
             flags = reader.is_marked_keyframe(packet), packet.is_discard
             entries.append((packet.pts, packet.pos or 0, packet.size, *flags))
             is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
-            late_count = late_count + 1 if is_late else 0
+            # The time of a hidden packet says nothing about those of the next edit.
+            late_count = late_count + (not packet.is_discard) if is_late else 0
             # The leading pictures of the last counted keyframe must be in the table too.
             if late_count > 2 * MAX_REORDER_DEPTH:
                 break
@@ -131,32 +147,3 @@ def _build_table(entries: Iterable[_Entry], order_counts: dict[int, OrderCount])
     values = np.fromiter(itertools.chain.from_iterable(entries), np.int64)
     pts, offsets, sizes, is_keyframe, is_discarded = values.reshape(-1, 5).T
     return PacketTable(pts, offsets, sizes, is_keyframe > 0, is_discarded > 0, order_counts)
-
-
-def _find_sample_boxes(file: BinaryIO, track_index: int) -> dict[bytes, tuple[int, int]]:
-    """Return the start and the end offset of each box body in a track's sample table, by type."""
-    box_range = (0, file.seek(0, io.SEEK_END))
-    path = [(b"moov", 0), (b"trak", track_index), (b"mdia", 0), (b"minf", 0), (b"stbl", 0)]
-    for box_type, index in path:
-        boxes = (box for box in iterate_boxes(file, *box_range) if box[0] == box_type)
-        box = next(itertools.islice(boxes, index, None), None)
-        if box is None:
-            return {}
-        box_range = box[1:]
-    return {
-        box_type: (offset, min(end_offset, box_range[1]))
-        for box_type, offset, end_offset in iterate_boxes(file, *box_range)
-    }
-
-
-def _read_composition_offsets(
-    file: BinaryIO, box_range: tuple[int, int] | None, sample_count: int
-) -> Any:
-    """Return each sample's presentation time less its decoding time, which FFmpeg's index omits."""
-    if box_range is None:
-        return 0
-    offset, end_offset = box_range
-    body = read_at(file, offset + 8, max(0, end_offset - offset - 8))
-    counts, delays = np.frombuffer(body, ">i4", len(body) // 8 * 2).reshape(-1, 2).T
-    is_valid = counts.sum() == sample_count and counts.min() >= 0
-    return np.repeat(delays, counts) if is_valid else None

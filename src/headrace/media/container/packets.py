@@ -91,6 +91,7 @@ class StreamDecoder:
         self._sequences = SequenceTracker(source.stream.cctx)
         self._output_order = OutputOrderTracker(source.stream.cctx)
         self._gaps = GapTracker(source)
+        self._clock = FrameClock(source, damage)
         self._follows_join = False
         self._keyframe_pts: int | None = None
         self._all_keyframe_pts: set[int | None] = {None}
@@ -109,9 +110,8 @@ class StreamDecoder:
 
     def decode_frames(self) -> Iterator[tuple[Any, float]]:
         """Yield each frame and its time in seconds since the start of the file."""
-        clock = FrameClock(self._source, self._damage)
         frame, audio_duration_s = None, 0.0
-        for frame, time_s in clock.time_frames(self._decode_packets()):
+        for frame, time_s in self._clock.time_frames(self._decode_packets()):
             audio_duration_s += 0 if self._is_video else frame.samples / frame.sample_rate
             yield frame, time_s
         if frame is None:
@@ -155,10 +155,14 @@ class StreamDecoder:
 
     def _decode_packets(self) -> Iterator[Any]:
         for packet in self._demux_packets():
-            if packet is not None:
-                self._output_order.add_packet(packet)
             for frame in self._decode_packet(packet):
                 self._pictures.add_frame(frame)
+                if (
+                    frame.pts is None
+                    and (track := self._source.edited_track)
+                    and track.omitted_samples
+                ):
+                    continue  # It is only a reference for a frame that FFmpeg's index omits.
                 self._sequences.correct_frame(frame)
                 if not self._output_order.check_frame(frame):
                     self._damage.report_damage(
@@ -195,7 +199,7 @@ class StreamDecoder:
 
     def _start_demuxer(self) -> Iterator["av.Packet[Any]"]:
         self._check_log(self._source.open_log)
-        return demux_stream(self._source, self._suspect_damage)
+        return demux_stream(self._source, self._suspect_damage, self._clock.cuts.record_restart)
 
     def _count_packet(self, packet: "av.Packet[Any]") -> None:
         self._gaps.add_packet(packet)
@@ -209,14 +213,17 @@ class StreamDecoder:
 
     def _decode_packet(self, packet: "av.Packet[Any] | None") -> Iterator[Any]:
         slice_type = None
+        if packet is not None and self._source.follows_jump(self._packet_count):
+            yield from self._drain_decoder()
+        if packet is not None:
+            self._output_order.add_packet(packet)
         if packet is not None and self._is_video and self.is_marked_keyframe(packet):
             self._all_keyframe_pts.add(packet.pts)
         if packet is not None and packet.is_keyframe and self._is_video:
             headers = self._parser.parse_headers(memoryview(packet))
             parameters, slice_type = headers.sequence_parameters, headers.slice_type
             if self._sequences.must_drain(parameters):
-                yield from self._send_packet(None)
-                self._stream.cctx.flush_buffers()
+                yield from self._drain_decoder()
             self._sequences.add_keyframe(packet, parameters)
             self._is_starting = self._follows_join = False
             self._keyframe_pts = packet.pts
@@ -227,6 +234,11 @@ class StreamDecoder:
         if packet is not None and not self._is_starting:
             self._pictures.add_packet(packet, self._keyframe_pts, slice_type)
         yield from self._send_packet(packet)
+
+    def _drain_decoder(self) -> Iterator[Any]:
+        """Yield the frames that the decoder holds, and make it forget its references."""
+        yield from self._send_packet(None)
+        self._stream.cctx.flush_buffers()
 
     def _send_packet(self, packet: "av.Packet[Any] | None") -> list[Any]:
         with av.logging.Capture() as log_records:

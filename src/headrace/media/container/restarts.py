@@ -4,7 +4,7 @@ import collections
 import copy
 import itertools
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -102,7 +102,9 @@ class _PacketQueue:
             yield packet
 
 
-def remove_restarts(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.Packet[Any]"]:
+def remove_restarts(
+    packets: Iterable["av.Packet[Any]"], on_shift: Callable[[], None] = lambda: None
+) -> Iterator["av.Packet[Any]"]:
     """Shift the timestamps after a restart. A gap that another stream covers is not a restart.
 
     The PTS of reordered video passes a pause before the DTS does. So a packet whose PTS is far
@@ -116,6 +118,7 @@ def remove_restarts(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.Packet[
     for packet, offset in _pair_with_offsets(packets):
         dts, pts = packet.dts, packet.pts
         if offset:
+            on_shift()
             packet.dts = None if dts is None else dts + offset
             packet.pts = None if pts is None else pts + offset
         for item in list(early_packets):

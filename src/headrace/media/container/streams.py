@@ -16,6 +16,7 @@ from av.container import InputContainer
 from av.stream import Discard, Disposition
 
 from headrace.errors import MediaError
+from headrace.media.container.edit_lists import EditedTrack, build_edited_track, read_edits
 from headrace.media.container.files import open_view, preserve_offset
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import measure_id3_tags, read_at, read_declared_size
@@ -77,6 +78,23 @@ class OpenStream:
     def has_discontinuities(self) -> bool:
         """Whether the timestamps may restart, as in concatenated MPEG streams."""
         return bool(self.container.format.flags & av.format.Flags.ts_discont.value)
+
+    @cached_property
+    def edited_track(self) -> EditedTrack | None:
+        """None unless the stream is unfragmented MP4 video with several edits or a misread one."""
+        file, stream = self.file, self.stream
+        if self.format_name != "mov" or stream.type != "video" or not stream.frames:
+            return None
+        with preserve_offset(file), av.logging.Capture():
+            edits = read_edits(file, stream)
+            if not edits or (len(edits) == 1 and len(stream.index_entries) >= stream.frames):
+                return None
+            with _open_container(file, _NO_PROBE_OPTIONS, "mov", ignore_editlist="1") as copy:
+                return build_edited_track(file, stream, copy.streams[stream.index], edits)
+
+    def follows_jump(self, packet_index: int) -> bool:
+        """Return whether an edit continues elsewhere in the track with the packet at that index."""
+        return self.edited_track is not None and packet_index in self.edited_track.jump_indices
 
     def list_program_streams(self) -> list[Any]:
         """Return the video and audio streams that have the clock of `stream`."""
@@ -174,7 +192,10 @@ def open_transport_stream(data: bytes) -> InputContainer:
 
 
 def _open_container(
-    file: BinaryIO, options: dict[str, str] = _PROBE_OPTIONS, format_name: str | None = None
+    file: BinaryIO,
+    options: dict[str, str] = _PROBE_OPTIONS,
+    format_name: str | None = None,
+    **demuxer_options: str,
 ) -> InputContainer:
     if (tag_bytes := measure_id3_tags(file)) > _MAX_PROBED_TAG_BYTES:
         # FFmpeg would take the file for MP3. It still reads the tag, which may trim the audio.
@@ -184,7 +205,11 @@ def _open_container(
         format_name = "mpegts"
     file.seek(0)
     container: InputContainer = av.open(
-        _hide_name(file), "r", format_name, options=options, container_options=_CONTAINER_OPTIONS
+        _hide_name(file),
+        "r",
+        format_name,
+        options=options,
+        container_options=_CONTAINER_OPTIONS | demuxer_options,
     )
     return container
 

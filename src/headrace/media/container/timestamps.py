@@ -10,6 +10,7 @@ import av
 import numpy as np
 from numpy.typing import NDArray
 
+from headrace.media.container.cuts import MAX_REORDER_DEPTH, CutTracker
 from headrace.media.container.demuxing import demux_program, demux_stream
 from headrace.media.container.restarts import (
     MAX_JITTER_S,
@@ -19,8 +20,6 @@ from headrace.media.container.restarts import (
 )
 from headrace.media.container.streams import AUDIO_FORMATS, OpenStream
 from headrace.media.validation.damage import DamageLog
-
-MAX_REORDER_DEPTH = 16
 
 # These formats store only the decoding timestamps of reordered video.
 _DECODING_ORDER_FORMATS = ("asf", "avi")
@@ -53,13 +52,17 @@ class FrameClock(StreamClock):
         self._damage = damage
         # FFmpeg computes their timestamps from byte offsets, which is wrong for ADPCM.
         self._counts_samples = source.format_name in AUDIO_FORMATS
+        self._is_audio = source.stream.type == "audio"
         self._is_mpeg_video = source.has_discontinuities and source.stream.type == "video"
         self._timeline = StreamTimeline()
+        self.cuts = CutTracker(source)
         self._time_s = self._expected_time_s = 0.0
         self._has_frame = False
         # After one wrong presentation timestamp, FFmpeg's best effort is the decoding timestamp.
         self._prefers_pts = False
         self._sample_rate = 0
+        # The duration of the last frame's samples.
+        self._samples_s = 0.0
         # In these formats, a frame's duration is one tick, which may be much shorter.
         self._frame_interval_s = 0.0
         if source.format_name in _DECODING_ORDER_FORMATS and source.stream.type == "video":
@@ -73,8 +76,11 @@ class FrameClock(StreamClock):
                 held_s = self._correct_late_time(held_frame, held_s, frame)
                 yield held_frame, self._advance_clock(held_frame, held_s)
                 held_frame = None
+            is_in_overlap = self.cuts.is_in_overlap(frame)
             declared_s = self._read_declared_time(frame)
-            if declared_s is not None and self._measure_gap(declared_s) > MAX_JITTER_S:
+            if is_in_overlap and (declared_s or 0) + self._timeline.offset_s <= self._time_s:
+                yield frame, self._time_s
+            elif declared_s is not None and self._measure_gap(declared_s) > MAX_JITTER_S:
                 held_frame, held_s = frame, declared_s
             else:
                 yield frame, self._advance_clock(frame, declared_s)
@@ -98,7 +104,7 @@ class FrameClock(StreamClock):
     def _read_declared_time(self, frame: Any) -> float | None:
         timestamp, is_first = frame.best_effort_timestamp, not self._has_frame
         self._has_frame = True
-        if self._prefers_pts and frame.pts is not None:
+        if (self._prefers_pts or self.cuts.has_cut) and frame.pts is not None:
             timestamp = frame.pts
         if self._source.format_name in _RAW_AUDIO_FORMATS:
             self._sample_rate = self._sample_rate or frame.sample_rate
@@ -132,6 +138,12 @@ class FrameClock(StreamClock):
         if frame.pts is None and frame.duration == 1:
             duration_s = max(duration_s, self._frame_interval_s)
         if declared_s is None:
+            if self._is_audio and not self._counts_samples:
+                # Each of several frames in one packet, as in ALS, has the duration of the packet.
+                time_s, duration_s = (
+                    self._time_s + self._samples_s,
+                    frame.samples / frame.sample_rate,
+                )
             timeline.advance_clock(time_s - timeline.offset_s, duration_s)
         else:
             if self._is_mpeg_video and self._repeats_time(frame, declared_s, duration_s):
@@ -144,8 +156,10 @@ class FrameClock(StreamClock):
             timeline.advance_clock(declared_s, duration_s)
             time_s = _round_time(declared_s + timeline.offset_s)
         self._time_s = max(self._time_s, time_s)
+        if self._is_audio:
+            self._samples_s = frame.samples / frame.sample_rate
         if self._counts_samples:
-            self._expected_time_s += frame.samples / frame.sample_rate
+            self._expected_time_s += self._samples_s
         else:
             self._expected_time_s = _round_time(self._time_s + duration_s)
         return self._time_s

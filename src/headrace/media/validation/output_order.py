@@ -1,10 +1,10 @@
-"""HEVC pictures that are reordered further than their sequence parameter set allows."""
+"""Pictures that are reordered further than their parameters or their timestamps declare."""
 
 from typing import Any, NamedTuple
 
 import av
 
-from headrace.media.validation.bitstream import PacketHeaders
+from headrace.media.validation.bitstream import H264_NON_IDR_SLICE, PacketHeaders
 from headrace.media.validation.parameter_sets import ParameterTracker
 
 
@@ -49,3 +49,20 @@ class OutputOrderTracker:
             self._parameters.parse_order_count(item.headers) for item in (picture, previous)
         )
         return not (count and previous_count and count.is_before(previous_count))
+
+
+def is_h264_reordered(
+    parameters: ParameterTracker, previous: PacketHeaders, headers: PacketHeaders
+) -> bool:
+    """Return whether an H.264 picture is a B-frame that is shown before the `previous` packet's.
+
+    Without a declared reorder depth, a decoder learns that only from decoding both.
+    """
+    # The first slice starts with the numbers 0 and its type, which is 1 or 6 for B.
+    first_bits = int.from_bytes(headers.slice_head[1:2])
+    if headers.slice_type != H264_NON_IDR_SLICE or (
+        first_bits >> 4 != 0b1010 and first_bits >> 2 != 0b100111
+    ):
+        return False
+    count, previous_count = map(parameters.parse_order_count, (headers, previous))
+    return bool(count and previous_count and count.is_before(previous_count))

@@ -8,10 +8,10 @@ import av
 import av.logging
 import numpy as np
 
+from headrace.media.container.cuts import MAX_REORDER_DEPTH
 from headrace.media.container.files import preserve_offset
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream
-from headrace.media.container.timestamps import MAX_REORDER_DEPTH
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import read_at
 from headrace.media.validation.parameter_sets import ParameterTracker

@@ -9,10 +9,12 @@ import av.logging
 import numpy as np
 from numpy.typing import NDArray
 
+from headrace.media.container.cuts import MAX_REORDER_DEPTH
 from headrace.media.container.demuxing import demux_stream
 from headrace.media.container.streams import OpenStream
 from headrace.media.validation.bitstream import MPEG_CODECS, PACKET_HEAD_BYTES, PARSED_CODECS
 from headrace.media.validation.order_counts import OrderCount
+from headrace.media.validation.output_order import is_h264_reordered
 from headrace.media.validation.parameter_sets import ParameterTracker
 from headrace.media.video.plan import DecodingPlan, PlanMismatchError
 from headrace.storage.reader import iterate_ranges
@@ -27,7 +29,7 @@ _MIN_SEEK_BYTES = MIB
 
 def can_seek(source: OpenStream) -> bool:
     """Return whether the demuxer gives the same packets after a seek as it does in sequence."""
-    return source.format_name in _SEEKABLE_FORMATS
+    return source.format_name in _SEEKABLE_FORMATS and not source.edited_track
 
 
 def demux_packets(source: OpenStream, plan: DecodingPlan) -> Packets:
@@ -88,16 +90,29 @@ def _inspect_ranges(
     is_inspected &= decoder.name in PARSED_CODECS and not trust_index
     # The other codecs have parameters only in keyframes.
     is_inspected &= table.is_keyframe | (decoder.name in MPEG_CODECS)
-    indices = np.flatnonzero(is_decoded | is_inspected)
+    is_read = is_decoded | is_inspected
+    may_hide_reordering = decoder.name == "h264" and not plan.is_reordered
+    if may_hide_reordering and trust_index and not plan.inspected_range.start:
+        # The first pictures of one encode show whether it has B-frames.
+        is_read[: min(MAX_REORDER_DEPTH, plan.inspected_range.stop)] = True
+    indices = np.flatnonzero(is_read)
     sizes = np.where(is_decoded, table.sizes, np.minimum(table.sizes, PACKET_HEAD_BYTES))
     ranges = zip(map(int, table.offsets[indices]), map(int, sizes[indices]), strict=True)
     parameters = ParameterTracker(decoder)
     previous: tuple[OrderCount, int] | None = None
+    previous_headers = None
     for index, data in zip(map(int, indices), iterate_ranges(file, ranges), strict=True):
         is_keyframe, is_discarded = bool(table.is_keyframe[index]), bool(table.is_discarded[index])
         headers = parameters.inspect_data(data, is_keyframe, is_discarded)
         if not parameters.has_independent_keyframes:
             raise PlanMismatchError("a keyframe depends on earlier parameter sets")
+        if (
+            may_hide_reordering
+            and previous_headers
+            and is_h264_reordered(parameters, previous_headers, headers)
+        ):
+            raise PlanMismatchError("the timestamps are in decoding order")
+        previous_headers = headers
         if is_keyframe and is_inspected[index] and (count := parameters.parse_order_count(headers)):
             rank = plan.keyframe_ranks[int(table.pts[index])]
             if previous and not count.continues_from(previous[0], rank - previous[1]):

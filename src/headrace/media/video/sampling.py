@@ -13,6 +13,7 @@ from typing import BinaryIO, NamedTuple
 import av
 
 from headrace.batch.splits import SplitMismatchError
+from headrace.media.container.cuts import MAX_REORDER_DEPTH
 from headrace.media.container.mp4_header import (
     TrackHeader,
     build_track_header,
@@ -22,7 +23,7 @@ from headrace.media.container.mp4_header import (
 from headrace.media.container.packet_table import matches_first_packet, read_mp4_table, scan_packets
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream, open_stream
-from headrace.media.container.timestamps import MAX_REORDER_DEPTH, StreamClock
+from headrace.media.container.timestamps import StreamClock
 from headrace.media.rows import Crop, Quality, Size
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import EBML_ID, read_at
