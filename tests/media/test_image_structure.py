@@ -248,3 +248,40 @@ def test_cut_jpeg_with_restart_markers_before_binary_data_is_an_error():
 
     with pytest.raises(MediaError):
         decode_image(data[: len(data) * 2 // 3] + b"U" * 5000 + b"\xff\xee" + b"U" * 100)
+
+
+def encode_jpeg_without_warnings(variant, options):
+    """TurboJPEG refuses the sampling factors of one variant, and first warns of the other."""
+    if variant == "subsampled-cmyk":
+        image = Image.fromarray(PIXELS).convert("CMYK")
+        return encode_image("JPEG", image, subsampling=2, **options)
+    data = bytearray(encode_image("JPEG", **options))
+    if options.get("progressive"):
+        offset = data.index(b"\xff\xc4", data.index(b"\xff\xda"))
+        return bytes(data[:offset] + b"padding" * 3 + data[offset:])
+    data[data.index(b"\xff\xda") + 12] = 0
+    return bytes(data)
+
+
+@pytest.mark.parametrize("restart_marker_rows", [0, 1])
+@pytest.mark.parametrize("progressive", [False, True])
+@pytest.mark.parametrize("variant", ["subsampled-cmyk", "harmless-warning"])
+def test_any_scan_that_ends_early_is_an_error_without_a_warning_of_libjpeg(
+    variant, progressive, restart_marker_rows
+):
+    options = {"progressive": progressive, "restart_marker_rows": restart_marker_rows}
+    data = encode_jpeg_without_warnings(variant, options)
+    expected_pixels = Image.open(io.BytesIO(data)).convert("RGB")
+    np.testing.assert_array_equal(decode_image(data), expected_pixels)
+    np.testing.assert_array_equal(decode_image(data[:-2]), expected_pixels)
+    scans = re.finditer(rb"\xff\xda((?:[^\xff]|\xff[\0\xd0-\xd7]){60,})", data)
+
+    for start, stop in (scan.span(1) for scan in scans):
+        middle = (start + stop) // 2
+        for short_data in (
+            data[:middle] + data[-2:],
+            data[:middle] + data[stop:],
+            data[:middle] + b"<html>502 Bad Gateway</html>" * 200,
+        ):
+            with pytest.raises(MediaError):
+                decode_image(short_data)

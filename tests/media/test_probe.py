@@ -348,3 +348,17 @@ def test_http_server_is_asked_only_for_the_headers(tmp_path, options):
 
     assert [row["width"] for row in read_table(str(tmp_path))] == [640]
     assert sum(sizes) < MAX_TRANSFER_BYTES
+
+
+@pytest.mark.parametrize(
+    ("container_format", "codec"), [("mp4", "mpeg4"), ("mov", "mpeg4"), ("3gp", "h263")]
+)
+def test_size_that_only_a_packet_has_is_found(container_format, codec):
+    data = encode_video(build_noise(200, 96, 128), container_format=container_format, codec=codec)
+    stored = StoredObject(data)
+
+    row = MediaProber()({"data": open_version(stored)})
+
+    frame = next(VideoDecoder()({"data": data}))["frame"]
+    assert (row["height"], row["width"], row["fps"], row["duration_s"]) == (*frame.shape[:2], 25, 8)
+    assert sum(stored.read_sizes) < 150_000 < len(data)

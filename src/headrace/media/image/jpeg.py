@@ -1,9 +1,12 @@
 """What Pillow does not check in a JPEG file, and the metadata that it fails to ignore."""
 
+import hashlib
 import io
 import itertools
 import re
 import warnings
+import zlib
+from collections.abc import Iterator
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
@@ -24,6 +27,11 @@ _PLAIN_METADATA_TYPES = (0xE0, 0xFE)
 _START_OF_SCAN = b"\xda"
 _SCAN_HEADER = re.compile(rb"\xff\xda\0.([\1-\4])", re.DOTALL)
 _RESTART_MARKER = re.compile(rb"\xff[\xd0-\xd7]")
+_PADDED_RESTART_MARKER = re.compile(rb"(?<!\xff)\xff+[\xd0-\xd7]")
+# Any other marker, with its padding.
+_END_OF_SCAN = re.compile(rb"(?<!\xff)\xff+[^\0\xd0-\xd7\xff]")
+# Arbitrary codes without a marker.
+_FILLERS = [hashlib.sha512(seed).digest().replace(b"\xff", b"") for seed in (b"0", b"1", b"2")]
 # What follows a frame in an MJPEG stream over HTTP.
 _MULTIPART_TRAILER = re.compile(rb"\r\n(--[ -~\r\n]*)?\Z")
 _SEQUENTIAL_TYPES = (0xC0, 0xC1)
@@ -137,10 +145,53 @@ class JpegFile(NamedTuple):
             raise MediaError(f"the image is truncated or corrupt: {warning}")
         if self.frame_type is None:
             return self
-        if not end_marker:  # Some cameras omit it.
-            return terminated if not warning and self._has_all_scans(image.layers) else self
+        if not (end_marker or self._has_all_scans(image.layers)):  # Some cameras omit it.
+            return self
+        if not warning:
+            return terminated
         has_one_scan = self.frame_type != _PROGRESSIVE and scans[4:5] == bytes([image.layers])
-        return self._replace(scans=scans + _LOOKAHEAD) if warning and has_one_scan else self
+        is_last_warning = match is not None
+        if end_marker and has_one_scan and (is_last_warning or not _RESTART_MARKER.search(scans)):
+            return self._replace(scans=scans + _LOOKAHEAD)
+        # The first code of a filler may end a last block, or skip the rest of a progressive scan.
+        fillers = _FILLERS[:1] if end_marker and has_one_scan else _FILLERS
+        if not is_last_warning and terminated._lacks_codes(fillers):
+            raise MediaError("the image is truncated or corrupt: a scan ends before its last block")
+        if not end_marker and terminated._has_unused_end():
+            raise MediaError("the image is truncated: other data replaces its end marker")
+        return terminated
+
+    def _has_unused_end(self) -> bool:
+        """Return whether the last restart interval or scan is complete without its last bytes."""
+        start, stop = list(_find_entropy_ranges(self.scans))[-1]
+        end_offset = stop - 2 * len(_LOOKAHEAD)
+        if end_offset <= start or _RESTART_MARKER.search(self.scans, end_offset, stop):
+            return False
+        scans = self.scans[:end_offset].rstrip(b"\xff") + self.scans[stop:]
+        return not self._replace(scans=scans)._lacks_codes()
+
+    def _lacks_codes(self, fillers: list[bytes] = _FILLERS) -> bool:
+        """Return whether `fillers` after each restart interval and scan change the pixels.
+
+        libjpeg skips those that follow the last block. This needs no warning, which TurboJPEG
+        gives neither after a first one nor for unusual sampling factors.
+        """
+        checksum = self._hash_pixels()
+        return any(self._insert_filler(filler)._hash_pixels() != checksum for filler in fillers)
+
+    def _insert_filler(self, filler: bytes) -> "JpegFile":
+        parts, offset, scans = [], 0, self.scans
+        for start, stop in _find_entropy_ranges(scans):
+            scan, marker_count = _PADDED_RESTART_MARKER.subn(
+                lambda marker: filler + marker[0], scans[start:stop]
+            )
+            next_marker = bytes([0xFF, 0xD0 + marker_count % 8])
+            parts += [scans[offset:start], scan, filler, next_marker, filler]
+            offset = stop
+        return self._replace(scans=b"".join([*parts, scans[offset:]]))
+
+    def _hash_pixels(self) -> int:
+        return zlib.crc32(JpegImagePlugin.JpegImageFile(self.open_file([])).tobytes())
 
     def _decodes_zeros_as_noise(self) -> bool:
         """With optimized tables, a flat area is all zeros if each first AC code ends a block."""
@@ -185,6 +236,19 @@ def split_jpeg(data: bytes) -> JpegFile:
         raise MediaError("the image is truncated or corrupt: it has no pixel data")
     frame_type = next((table[1] for table in tables if table[1] in _HUFFMAN_TYPES), None)
     return JpegFile(metadata, b"".join(tables), data[match.start() :], frame_type)
+
+
+def _find_entropy_ranges(scans: bytes) -> Iterator[tuple[int, int]]:
+    """Yield the start and the end offset of the codes of each scan before the end marker."""
+    offset = 0
+    while (header := _SEGMENT_HEADER.search(scans, offset)) and (
+        _END_MARKER not in scans[offset : header.start()]
+    ):
+        offset = header.start(2) + max(2, int.from_bytes(header[2]))
+        if header[1] == _START_OF_SCAN:
+            marker = _END_OF_SCAN.search(scans, offset)
+            start, offset = offset, marker.start() if marker else len(scans)
+            yield start, offset
 
 
 def _can_parse(file: BinaryIO) -> bool:

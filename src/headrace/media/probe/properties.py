@@ -64,6 +64,10 @@ def read_properties(file: BinaryIO, damage: DamageLog) -> MediaProperties:
                 find_rate = measure_frame_rate if probes_packets else guess_frame_rate
                 with open_headers(file, probes_packets=probes_packets) as container:
                     properties = _describe_container(container, file, find_rate)
+                if properties.video_codec and not (properties.width or probes_packets):
+                    # FFmpeg takes the size of some codecs, such as MPEG-4, only from a packet.
+                    with open_headers(file, probes_packets=True) as container:
+                        properties = _describe_container(container, file, find_rate)
     except av.FFmpegError as error:
         raise MediaError(
             "the file is corrupt, truncated or not in a supported video, audio or image format: "
