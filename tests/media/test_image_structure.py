@@ -12,6 +12,7 @@ from PIL import ExifTags, Image, PngImagePlugin
 
 from headrace.errors import MediaError
 from headrace.media.image import ImageDecoder
+from headrace.media.image.resize import resize_pixels
 from tests.support.media_files import build_noise
 
 PIXELS = build_noise(1)[0]
@@ -80,12 +81,16 @@ def test_png_without_its_last_row_is_an_error(is_interlaced):
 
 
 @pytest.mark.parametrize("side", [448, 1000, 1793])
-def test_downscaled_jpeg_is_within_one_level_of_a_full_decode(side):
+def test_downscaled_jpeg_equals_a_full_decode(side):
     lines = np.indices((side, side)).sum(axis=0) % 9 < 4
     data = encode_image("JPEG", Image.fromarray(lines).convert("RGB"), quality=50)
     expected = Image.open(io.BytesIO(data)).resize((224, 224), Image.Resampling.BILINEAR)
 
-    np.testing.assert_allclose(decode_image(data, (224, 224)).astype(int), expected, atol=1)
+    image = decode_image(data, (224, 224))
+
+    all_pixels = np.asarray(Image.open(io.BytesIO(data)))
+    np.testing.assert_array_equal(image, resize_pixels(all_pixels, (224, 224), (0, 0, side, side)))
+    np.testing.assert_allclose(image.astype(int), expected, atol=1)
 
 
 @pytest.mark.parametrize(
