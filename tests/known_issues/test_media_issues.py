@@ -11,6 +11,7 @@ from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
+from tests.media.test_damaged_files import overwrite_near_packet
 from tests.media.test_image_structure import decode_image, encode_image
 from tests.media.test_timestamps import encode_with_late_frames, list_times
 from tests.support.expected_failures import build_xfail_param
@@ -110,3 +111,61 @@ def test_hevc_slice_that_ends_early_gives_an_error_or_the_same_pixels_in_parts()
         with contextlib.suppress(MediaError):
             rows = decode_parts(decoder, row, build_parts(decoder, row))
             assert np.array_equal(rows[10]["frame"], list(decoder(row))[10]["frame"])
+
+
+@pytest.mark.xfail(
+    reason="it looks like a frame that was never coded", strict=True, raises=AssertionError
+)
+@pytest.mark.parametrize(
+    ("container_format", "codec", "attributes", "shifts", "value"),
+    [
+        ("asf", "wmv2", {}, range(7), 255),
+        ("avi", "mpeg4", {"max_b_frames": 2}, range(5, 7), 255),
+        ("nut", "mpeg4", {}, range(-3, 0), 3),
+        ("mpegts", "libx264", {}, range(-11, 8), 3),
+        ("webm", "libvpx", {}, [0], 3),
+    ],
+)
+def test_overwritten_header_never_gives_a_short_result(
+    container_format, codec, attributes, shifts, value
+):
+    lengths = overwrite_near_packet(container_format, codec, attributes, 13, shifts, value)
+
+    assert lengths <= {None, 50}
+
+
+@pytest.mark.xfail(
+    reason="it looks like a join within a frame", strict=True, raises=pytest.fail.Exception
+)
+def test_overwritten_header_and_payload_of_one_raw_aac_frame_is_an_error():
+    data = encode_audio(build_tone(2, 48_000), 48_000, "adts", "aac")
+    with av.open(io.BytesIO(data)) as container:
+        offset = list(container.demux())[40].pos
+
+    with pytest.raises(MediaError):
+        list(AudioDecoder()({"data": data[:offset] + b"x" * 16 + data[offset + 16 :]}))
+
+
+@pytest.mark.xfail(
+    reason="it looks like the cut end of a recording", strict=True, raises=AssertionError
+)
+def test_damage_in_the_last_packets_never_gives_a_short_result():
+    def damage_packets(packets):
+        for packet in packets[-3:]:
+            packet.update(bytes(packet)[: packet.size // 2].ljust(packet.size, b"\xff"))
+        return packets
+
+    data = encode_video(build_noise(20), container_format="mpegts", codec="mpeg2video")
+
+    with contextlib.suppress(MediaError):
+        assert count_frames(copy_packets(data, "mpegts", damage_packets)) == 20
+
+
+@pytest.mark.parametrize("mask", [0, build_xfail_param(1, reason="JPEG has no checksum")])
+def test_overwritten_jpeg_data_never_gives_wrong_pixels(mask):
+    data = encode_image("JPEG")
+
+    for offset in range(len(data) // 2, len(data) // 2 + 30):
+        changed_data = data[:offset] + bytes([data[offset] ^ mask]) + data[offset + 1 :]
+        with contextlib.suppress(MediaError):
+            np.testing.assert_array_equal(decode_image(changed_data), decode_image(data))

@@ -355,3 +355,49 @@ def test_zeroed_asf_payload_headers_never_give_a_short_result(audio_s):
 
     assert measure_length("asf", data) == FRAME_COUNT
     assert lengths <= {None, FRAME_COUNT}
+
+
+def overwrite_near_packet(container_format, codec, attributes, packet_index, shifts, value=255):
+    """Return the frame counts of 50 frames, with one byte at each of `shifts` overwritten."""
+    options = {"container_format": container_format, "codec": codec, "codec_attributes": attributes}
+    data = encode_video(build_noise(50, 32, 32), **options)
+    with av.open(io.BytesIO(data)) as container:
+        start = data.index(bytes(list(container.demux())[packet_index])[:40])
+    assert measure_length("mp4", data) == 50
+    files = (overwrite_bytes(data, start + shift, bytes([value])) for shift in shifts)
+    return {measure_length("mp4", item) for item in files}
+
+
+@pytest.mark.parametrize(
+    ("container_format", "codec", "attributes", "packet_index", "shifts"),
+    [
+        ("asf", "wmv2", {}, 13, range(-17, 0)),
+        ("avi", "mpeg4", {"max_b_frames": 2}, 13, range(-17, 5)),
+        ("avi", "mpeg4", {"max_b_frames": 2, "options": {"sc_threshold": "9999"}}, 17, range(7)),
+        ("avi", "msmpeg4", {}, 11, range(-8, 0)),
+        ("flv", "flv", {}, 49, range(-12, 0)),
+        ("matroska", "libx264", {}, 13, range(-7, 0)),
+        ("matroska", "libx264", {}, 49, range(-7, 0)),
+        ("webm", "libvpx-vp9", {}, 13, range(-7, 0)),
+        ("mpegts", "libx264", {}, 13, range(-19, -16)),
+    ],
+)
+@pytest.mark.parametrize("value", [3, 255])
+def test_overwritten_byte_of_a_header_never_gives_a_short_result(
+    container_format, codec, attributes, packet_index, shifts, value
+):
+    lengths = overwrite_near_packet(
+        container_format, codec, attributes, packet_index, shifts, value
+    )
+
+    assert lengths <= {None, 50}
+
+
+@pytest.mark.parametrize("audio_s", [0, 9])
+@pytest.mark.parametrize("container_format", ["matroska", "flv", "mpegts", "avi"])
+def test_gaps_between_frames_are_no_damage(container_format, audio_s):
+    timestamps = np.cumsum(random.Random(0).choices([1, 1, 9], k=60)).tolist()
+    options = {"container_format": container_format, "codec_attributes": {"gop_size": 10}}
+    data = encode_video(build_noise(60), timestamps=timestamps, audio_s=audio_s, **options)
+
+    assert measure_length("mp4", data) == measure_length("mp4", data + b"trailer" * 99) == 60

@@ -1,10 +1,17 @@
 """Which packets of a video must give a frame."""
 
+import re
 from typing import Any
 
 import av
+from av.video.frame import PictureType
 
-from headrace.media.validation.bitstream import AV1_CODEC, H264_NON_IDR_SLICE, MPEG2_CODECS
+from headrace.media.validation.bitstream import (
+    AV1_CODEC,
+    H264_NON_IDR_SLICE,
+    MPEG2_CODECS,
+    MPEG4_CODEC,
+)
 
 # These decoders ignore a picture whose start code or header is damaged.
 _TRACKED_CODECS = ("h264", "hevc", AV1_CODEC, "mpeg1video", "mpeg2video", "mpeg4", "flv")
@@ -12,6 +19,40 @@ _TRACKED_CODECS = ("h264", "hevc", AV1_CODEC, "mpeg1video", "mpeg2video", "mpeg4
 _MAX_MARKER_BYTES = 16
 # The unit types of an open GOP's keyframe, its leading pictures, and those that a cut breaks.
 _HEVC_CRA, _HEVC_LEADING_TYPES, _HEVC_RASL_TYPES = 21, (6, 7, 8, 9), (8, 9)
+# The start code of an MPEG-4 picture, and the byte whose first two bits are its type.
+_MPEG4_PICTURE = re.compile(rb"\0\0\x01\xb6(.)", re.DOTALL)
+_MPEG4_I_TYPE, _MPEG4_B_TYPE = 0, 2
+
+
+class _Mpeg4Counter:
+    """Counts pictures and frames, except the B-frames before an I-frame, which a cut can lose."""
+
+    def __init__(self) -> None:
+        self.has_untimed_packet = False
+        # Pictures less frames, by whether they are B-frames.
+        self._differences = {False: 0, True: 0}
+        self._is_leading = False
+        self._b_frame_count = 0
+
+    def add_packet(self, packet: "av.Packet[Any]") -> None:
+        self.has_untimed_packet |= packet.pts is None
+        header = _MPEG4_PICTURE.search(memoryview(packet))
+        picture_type = ord(header[1]) >> 6 if header else None
+        if not (is_b_frame := picture_type == _MPEG4_B_TYPE):
+            self._is_leading = picture_type == _MPEG4_I_TYPE
+        if packet.size > _MAX_MARKER_BYTES and not packet.is_corrupt:
+            self._differences[is_b_frame] += not (is_b_frame and self._is_leading)
+
+    def add_frame(self, frame: Any) -> None:
+        if frame.pict_type == PictureType.B:
+            self._b_frame_count += 1
+            return
+        self._differences[False] -= 1
+        self._differences[True] -= self._b_frame_count * (frame.pict_type != PictureType.I)
+        self._b_frame_count = 0
+
+    def count_missing_frames(self) -> int:
+        return sum(max(0, difference) for difference in self._differences.values())
 
 
 class PictureTracker:
@@ -36,6 +77,7 @@ class PictureTracker:
         # AVI and ASF have no timestamps to match, so pictures are counted while GOPs are closed.
         self._untimed_count = 0
         self._counts_pictures = self._is_h264
+        self._mpeg4_counter = _Mpeg4Counter() if codec_name == MPEG4_CODEC else None
 
     def add_packet(
         self, packet: "av.Packet[Any]", keyframe_pts: int | None, slice_type: int | None
@@ -50,6 +92,8 @@ class PictureTracker:
             # A muxer may have given the keyframe a PTS below those of its leading pictures.
             if self.is_at_hevc_start and slice_type in _HEVC_RASL_TYPES:
                 return
+        if self._mpeg4_counter:
+            self._mpeg4_counter.add_packet(packet)
         self._counts_pictures &= slice_type != H264_NON_IDR_SLICE
         if packet.pts is None and not packet.is_corrupt and packet.size > self._max_marker_bytes:
             self._untimed_count += 1
@@ -68,6 +112,8 @@ class PictureTracker:
 
     def add_frame(self, frame: Any) -> None:
         self._untimed_count -= frame.pts is None
+        if self._mpeg4_counter:
+            self._mpeg4_counter.add_frame(frame)
         self._pending_pts.discard(frame.pts)
         self._open_keyframe_pts.discard(frame.pts)
         if self._is_h264 and frame.interlaced_frame:
@@ -77,4 +123,6 @@ class PictureTracker:
         """Call it after the decoder is flushed."""
         if not self.is_enabled or self._open_keyframe_pts:
             return 0
+        if self._mpeg4_counter and self._mpeg4_counter.has_untimed_packet:
+            return max(len(self._pending_pts), self._mpeg4_counter.count_missing_frames())
         return len(self._pending_pts) + self._counts_pictures * max(0, self._untimed_count)
