@@ -33,7 +33,8 @@ def encode_scenes(rows):
     for _, scene in itertools.groupby(number_scenes(rows), lambda row: row["scene_index"]):
         file, times_s = io.BytesIO(), []
         with av.open(file, "w", "mp4") as container:
-            stream = container.add_stream("libx264", options={"preset": "veryfast"})
+            options = {"preset": "veryfast", "x264opts": "cpu-independent=1"}
+            stream = container.add_stream("libx264", options=options)
             stream.cctx.height, stream.cctx.width, stream.cctx.time_base = HEIGHT, WIDTH, TIME_BASE
             stream.cctx.thread_count = 1  # Equal bytes on every worker, so a retry adds no file.
             for row in scene:

@@ -92,6 +92,8 @@ includes x265 under the GPL, as PyAV's wheel already does.
 
 ## Damage that decodes is a stated assumption
 
+The following claim was [later found wrong](bugs/skipped-packets.md) for most packet headers.
+
 An overwritten ASF or AVI packet header, damage in the last packets of a recording, and overwritten JPEG data were listed as bugs. Each such file is, byte for byte,
 another valid file, so no further rule for a format can find it without refusing valid ones. Only a checksum of the source can, and `fetch(checksum_column=)` compares one.
 

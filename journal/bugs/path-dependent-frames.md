@@ -36,6 +36,9 @@ The mark was then built as a prototype, because `make_writable` copies a picture
 
 It is not in the product: the first variant refuses valid files, and with the second the outcome still depends on the split, at a cost for every HEVC file. Both would also have to keep their writes from a frame that the selection still holds. A fix needs FFmpeg to count the blocks.
 
+A later attempt wrote nothing into the buffers. It remembered the corner of each, and suspected a picture whose corner equals its buffer's previous content but not the previous frame's.
+In four clips of 150 frames it found 10 of 30 slices that ended early, and suspected up to 25 frames of a valid clip, each of which would need a second decode. Slice threads, which use the entry points of wavefronts, reported none of the 30.
+
 ## Joins without the later recording's parameter sets
 
 28 HEVC joins, with 14 differences in the parameters and two contents, fall into these kinds:
