@@ -167,3 +167,37 @@ def test_new_weights_are_refused_for_a_new_shard(run_job, tmp_path, shard_names)
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job(label_shards(shard_names))
+
+
+@pytest.mark.parametrize("change", ["weights", "version", "code", "nothing"])
+def test_reprocess_replaces_the_kept_rows_of_another_pipeline(run_job, tmp_path, change):
+    def run_inputs(count, changes=(), **options):
+        (tmp_path / "weights").write_text("101" if "weights" in changes else "100")
+        offset = int("code" in changes)
+        rows = hr.from_items(range(count)).map(
+            lambda _: {"score": float((tmp_path / "weights").read_text()) + offset}
+        )
+        return run_job(rows, version=str("version" in changes), **options).committed_count
+
+    run_inputs(3)
+    assert [run_inputs(count, [change], on_change="keep") for count in (4, 5)] == [1, 1]
+
+    assert run_inputs(5, [change], on_change="reprocess") == (0 if change == "nothing" else 3)
+    assert run_inputs(5, [change], on_change="reprocess") == 0
+
+
+def test_replay_accepts_a_load_that_moves_into_the_constructor(run_job, tmp_path):
+    def build_rows(count, is_lazy):
+        class Model:
+            def __init__(self):
+                self.weight = None if is_lazy else (tmp_path / "weights").read_text()
+
+            def __call__(self, row):
+                return {"weight": self.weight or (tmp_path / "weights").read_text()}
+
+        return hr.from_items(range(count)).map(Model)
+
+    (tmp_path / "weights").write_text("1")
+    run_job(build_rows(3, is_lazy=True))
+
+    assert run_job(build_rows(4, is_lazy=False), on_change="replay").committed_count == 1

@@ -197,3 +197,12 @@ def test_temporary_directory_that_only_executors_cache_is_not_shared(run_executo
     first, second = run_executors("self.name = get()", setup)
 
     assert first["name"] != second["name"]
+
+
+def test_seed_of_torch_applies_if_the_constructor_imports_it(run_executors):
+    pytest.importorskip("torch")
+    constructor = "import torch; self.w = torch.rand(2).tolist()"
+
+    first, second = run_executors(constructor, setup="import torch; torch.manual_seed(0)")
+
+    assert first["w"] == second["w"]

@@ -197,7 +197,7 @@ class Agreement:
         known = self._accepted.get(observation.key) or self._recorded.get(observation.key)
         if not (known and known.readers) or known.agrees_with(observation):
             return False
-        return self._is_binding(known, observation)
+        return known.is_binding_for(observation)
 
     def handle_survey_report(self, worker_id: str, report: ReportSurvey) -> None:
         for key, answer in report.answers:
@@ -296,7 +296,7 @@ class Agreement:
             return
         if observation.position is not None and observation.position == accepted.position:
             return  # This version of the input has read the accepted value.
-        if not (accepted.agrees_with(observation) or self._is_binding(accepted, observation)):
+        if not (accepted.agrees_with(observation) or accepted.is_binding_for(observation)):
             proposal = _narrow_readers(observation, accepted)
             self._ballots.setdefault(observation.key, self._build_ballot(proposal))
 
@@ -419,7 +419,7 @@ class Agreement:
         proposal = ballot.proposal
         if (recorded := ballot.recorded) is None:
             return False
-        return (proposal.kind == "library" or self._is_binding(recorded, proposal)) and not all(
+        return (proposal.kind == "library" or recorded.is_binding_for(proposal)) and not all(
             recorded.agrees_with(group.observation) for group in ballot.groups
         )
 
@@ -435,7 +435,7 @@ class Agreement:
         matching = next(
             (g for g in groups if recorded and recorded.agrees_with(g.observation)), None
         )
-        is_binding = recorded is not None and self._is_binding(recorded, proposal)
+        is_binding = recorded is not None and recorded.is_binding_for(proposal)
         is_binding &= ballot.refuses_changes
         if is_binding and (matching or ballot.awaited_ids or not groups):
             return matching
@@ -451,13 +451,6 @@ class Agreement:
         is_empty = proposal.kind == "construction" and len(groups) == 1 and not proposal.files
         return largest if is_empty and (matching or not recorded) else None
 
-    def _is_binding(self, recorded: Observation, observation: Observation) -> bool:
-        """Return whether rows from another value than `recorded` would mix two pipelines."""
-        if observation.kind == "file":  # The file of a single input may change with that input.
-            readers = (recorded.readers or frozenset()) & (observation.readers or frozenset())
-            return recorded.is_unnamed or observation.is_unnamed or not readers
-        return observation.kind == "construction"
-
     def _accept(self, observation: Observation) -> None:
         is_refused = False
         for record in self._records:
@@ -465,7 +458,7 @@ class Agreement:
                 relevant = record.remove_volatile_files(observation)
                 if recorded.agrees_with(relevant):
                     observation = _require_files(observation, recorded)
-                elif self._is_binding(recorded, observation) and record.on_change != "keep":
+                elif recorded.is_binding_for(observation) and record.on_change != "keep":
                     self._refuse_change(record, relevant, recorded)
                     is_refused = True
         if is_refused:
@@ -494,6 +487,8 @@ class Agreement:
         path = find_changed_file(observation.files, recorded.files) or observation.name
         if observation.kind == "construction" and path not in {f.path for f in observation.files}:
             difference = f"stage {stage_name!r} no longer reads the file {path}"
+        elif observation.kind == "code":
+            difference = f"stage {stage_name!r} uses {observation.name}, which has changed"
         elif observation.value == MISSING_VALUE:
             difference = f"stage {stage_name!r} no longer finds the file {path}"
         else:
@@ -501,7 +496,8 @@ class Agreement:
         if record.on_change == "reprocess":
             record.change = record.change or difference
         else:
-            refusal = build_file_refusal(difference, _select_name(path, observation, recorded))
+            name = "" if observation.kind == "code" else _select_name(path, observation, recorded)
+            refusal = build_file_refusal(difference, name)
             self.fault = self.fault or name_table(self._spec, record.table_index, str(refusal))
 
     def _describe_fault(self, observation: Observation, accepted: Observation) -> str:
@@ -511,6 +507,11 @@ class Agreement:
                 f"stage {stage_name!r} imports {observation.name} {observation.value} on this "
                 f"worker, but the job uses {accepted.name} {accepted.value}. Install the same "
                 "version on all workers, and restart this one"
+            )
+        if observation.kind == "code":
+            return (
+                f"stage {stage_name!r} uses {observation.name}, which differs on this worker from "
+                "the one that the job uses. Give all workers the same code, and restart this one"
             )
         path = find_changed_file(observation.files, accepted.files) or observation.name
         remedy = describe_volatile_remedy(_select_name(path, observation, accepted))
@@ -527,6 +528,8 @@ class Agreement:
         remedy = f"file, or {describe_volatile_remedy(_select_name(path, first, second))}"
         if first.kind == "library":
             subject, remedy = f"the version of {first.name}", "version"
+        elif first.kind == "code":
+            subject, remedy = first.name, "code"
         texts = []
         for group in ballot.groups[:_MAX_NAMED_GROUP_COUNT]:
             other = second if group.observation is first else first
@@ -595,6 +598,8 @@ def _describe_value(observation: Observation, other: Observation) -> str:
         return "no such file"
     path = find_changed_file(observation.files, other.files)
     digests = {
-        file.path: f"{file.path} with SHA-256 {file.digest[:12]}" for file in observation.files
+        file.path: f"{file.path} with SHA-256 {file.digest[:12]}"
+        for file in observation.files
+        if file.digest != MISSING_VALUE
     }
     return digests.get(path, "no such file") if path else f"SHA-256 {observation.value[:12]}"

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.observation import (
+    INSTALLED_CONSTRUCTION,
     Observation,
     ObservationKey,
     get_file_quota,
@@ -77,6 +78,7 @@ class ObservationRecord:
         accepted = (
             replace(item, job_id=self._get_owner_id(item), volatile_path="", position=None)
             for item in self.accepted.values()
+            if item.key[1:] != ("construction", INSTALLED_CONSTRUCTION)
         )
         return [
             replace(item, stage_index=self._indexes.index(item.stage_index))

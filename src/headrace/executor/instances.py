@@ -1,6 +1,5 @@
 """Constructing a stage. A process does that once, because a constructor may not be repeatable."""
 
-import sys
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any, NamedTuple
@@ -25,7 +24,7 @@ def construct_instance(stage: StageSpec) -> StageInstance:
     with class_state.record_classes(), ExitStack() as stack:
         detectors = [DrawDetector(name) for name in stage.seeded_modules]
         factory = load_factory(stage)
-        if stage.torch_state and "torch" in sys.modules:
+        if stage.torch_state:
             stack.enter_context(apply_torch_state(stage.torch_state))
         for detector in detectors:
             stack.enter_context(detector.check_constructor())

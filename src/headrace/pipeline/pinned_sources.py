@@ -6,6 +6,7 @@ import pickle
 import sys
 import zlib
 from importlib.machinery import ModuleSpec, SourceFileLoader
+from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
@@ -21,6 +22,12 @@ def load_with_sources(package_names: set[str], sources: dict[str, bytes], data: 
     if _PinningFinder not in sys.meta_path:
         sys.meta_path.insert(0, _PinningFinder)
     return pickle.loads(data)
+
+
+def read_source(path: Path) -> bytes:
+    """Return the text from which the module at `path` is imported."""
+    source = _sources.get(os.path.realpath(path))
+    return zlib.decompress(source) if source else path.read_bytes()
 
 
 class _PinningFinder:

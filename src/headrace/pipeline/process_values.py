@@ -37,9 +37,10 @@ def is_process_value(value: object) -> bool:
         return datetime.date.fromtimestamp(time.time() - age_s) <= value <= datetime.date.today()
     elif isinstance(value, int | float) and 0 < value < 2**63:
         ages_s = [time.time() - value, time.time() - value / 1e9, time.monotonic() - value / 1e9]
-        if value % 1:  # A whole number near the uptime is more likely a setting.
+        # A clock counts nanoseconds. A setting has fewer digits, and a computed value has more.
+        if round(value, 4) != value == round(value, 9):
             ages_s.append(time.monotonic() - value)
-        else:  # `int(time.time())` may precede the start.
+        elif not value % 1:  # `int(time.time())` may precede the start.
             ages_s.append(max(0, time.time() - value - 1) if value <= time.time() else -1)
     else:
         return False

@@ -129,14 +129,16 @@ class ForkServer:
         async with self._lock:
             await self._receive_ready()
 
-    async def set_interpreter(self, path: str) -> None:
+    async def set_interpreter(self, path: str, *, is_outdated: bool = False) -> None:
         """Fork later executors from the Python at `path`. No executor may be running.
+
+        With `is_outdated`, the server is replaced even if it runs that Python already.
 
         Raises:
             LaunchError: It cannot import the entry point. The worker's own Python is used again.
         """
         async with self._lock:
-            if path == self._interpreter:
+            if path == self._interpreter and not is_outdated:
                 return
             self._replace_server(path)
             try:

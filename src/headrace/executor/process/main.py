@@ -17,6 +17,7 @@ from headrace.executor.failures.classification import is_permanent_fault
 from headrace.executor.failures.tracebacks import format_traceback
 from headrace.executor.process.allocator import postpone_full_collections, retain_large_blocks
 from headrace.executor.process.child_processes import share_stages
+from headrace.executor.process.code_references import observe_references
 from headrace.executor.process.context import ExecutorContext, sanitize_text
 from headrace.executor.process.logs import capture_output
 from headrace.executor.process.observation import (
@@ -69,6 +70,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         exempt_imports()
     if any(stage.observes_files for stage in context.config.stages):
         observe_missing_files()
+        observe_references()
     if context.config.reports_opens:
         report_opens(context.status, context.channel.send)
     open_reports = (

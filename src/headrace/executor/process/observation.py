@@ -4,19 +4,29 @@ import builtins
 import contextlib
 import functools
 import genericpath
+import inspect
 import os
 import sys
 import tokenize
 from collections.abc import Callable, Iterator
 from importlib.machinery import SourceFileLoader
-from pathlib import Path
-from types import ModuleType
+from pathlib import Path, PurePath
+from types import FrameType, ModuleType
 from typing import Any, BinaryIO, Literal
 
+from headrace.executor.process.code_references import take_digests
 from headrace.memory.gate import UNOBSERVED_FLAGS
 from headrace.protocol.messages.executor import ConstructionOpens, FileOpened, ModulesImported
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.status_cell import StatusCell
+
+_INSTALLED_PREFIXES = (
+    "<frozen ",
+    f"{os.path.dirname(os.__file__)}/",
+    f"{Path(__file__).parents[2]}/",
+)
+# The directories whose modules `exempt_imports` has exempted.
+_search_path: set[str] = set()
 
 
 class ImportObserver:
@@ -33,28 +43,35 @@ class ImportObserver:
 
     def take_reports(self) -> list[ModulesImported]:
         """Return what must precede the executor's next messages."""
-        if len(sys.modules) == self._module_count:
-            return []
-        modules = sys.modules.copy()
-        new_names = modules.keys() - self._seen_names
-        self._seen_names, self._module_count = self._seen_names | new_names, len(modules)
-        names = [name for name in new_names if self._is_library(name, modules)]
-        return [ModulesImported(sorted(names))] if names else []
+        modules = sys.modules.copy() if len(sys.modules) != self._module_count else {}
+        if new_names := modules.keys() - self._seen_names:
+            self._seen_names |= new_names
+        self._module_count = len(modules) or self._module_count
+        digests = take_digests(new_names)
+        report = ModulesImported(
+            sorted(name for name in new_names if self._is_library(name, modules)),
+            digests,
+            sorted(name for name in new_names if self._is_sent(modules[name])),
+        )
+        return [report] if report.names or digests or report.sent_names else []
 
     def _is_library(self, name: str, modules: dict[str, ModuleType]) -> bool:
         parent_name = name.rpartition(".")[0]
         is_standard = name.partition(".")[0] in sys.stdlib_module_names
         # A namespace package has no file, and each of its members may have another distribution.
-        if is_standard or _get_variable(modules.get(parent_name), "__file__"):
+        if is_standard or get_module_variable(modules.get(parent_name), "__file__"):
             return False
-        path = _get_variable(modules[name], "__file__")
-        is_sent = isinstance(path, str) and path.startswith(self._module_directory)
-        return bool(path) and not (
-            is_sent or _is_pinned(_get_variable(modules[name], "__loader__"))
+        return bool(get_module_variable(modules[name], "__file__")) and not self._is_sent(
+            modules[name]
         )
 
+    def _is_sent(self, module: ModuleType) -> bool:
+        path = get_module_variable(module, "__file__")
+        is_copy = isinstance(path, str) and path.startswith(self._module_directory)
+        return is_copy or _is_pinned(get_module_variable(module, "__loader__"))
 
-def _get_variable(module: object, name: str) -> Any:
+
+def get_module_variable(module: object, name: str) -> Any:
     """Unlike `getattr`, this does not make a lazy module execute."""
     is_module = issubclass(type(module), ModuleType)
     return object.__getattribute__(module, "__dict__").get(name) if is_module else None
@@ -66,11 +83,12 @@ def exempt_imports() -> None:
     They are the job's own code or libraries, and most of the opens of a model's load. Code that a
     stage loads from any other place is a file like its weights.
     """
-    get_data, search_path = SourceFileLoader.get_data, frozenset(sys.path)
+    get_data = SourceFileLoader.get_data
+    _search_path.update(sys.path)
 
     def read_module(loader: SourceFileLoader, path: str) -> bytes:
         is_module = os.fspath(path).endswith((".py", ".pyc"))
-        if not (is_module and (_is_pinned(loader) or _is_imported(loader, search_path))):
+        if not (is_module and (_is_pinned(loader) or _is_imported(loader))):
             return get_data(loader, path)
         with _open_unobserved(path, "rb") as file:
             return file.read()
@@ -137,12 +155,22 @@ def _is_pinned(loader: object) -> bool:
     return type(loader).__module__.startswith("headrace.")
 
 
-def _is_imported(loader: SourceFileLoader, search_path: frozenset[str]) -> bool:
-    """Return whether an import by name is using `loader`, in a directory of `search_path`."""
-    spec = _get_variable(sys.modules.get(loader.name), "__spec__")
-    depth = loader.name.count(".") + 1 + loader.path.endswith("/__init__.py")
-    is_found = loader.path.rsplit("/", depth)[0] in search_path
-    return is_found and getattr(spec, "_initializing", False) is True
+def is_exempt_module(module: ModuleType | None) -> bool:
+    """Return whether the source of `module` was read without being observed as a file."""
+    loader = get_module_variable(module, "__loader__")
+    return isinstance(loader, SourceFileLoader) and (_is_pinned(loader) or _is_found(loader))
+
+
+def _is_imported(loader: SourceFileLoader) -> bool:
+    """Return whether an import by name is using `loader`, in an exempt directory."""
+    spec = get_module_variable(sys.modules.get(loader.name), "__spec__")
+    return _is_found(loader) and getattr(spec, "_initializing", False) is True
+
+
+def _is_found(loader: SourceFileLoader) -> bool:
+    path = os.fspath(loader.path)
+    depth = loader.name.count(".") + 1 + path.endswith("/__init__.py")
+    return path.rsplit("/", depth)[0] in _search_path
 
 
 def _open_unobserved(path: str, mode: Literal["rb"]) -> BinaryIO:
@@ -159,11 +187,44 @@ def report_construction_opens(
 ) -> Iterator[None]:
     """Report the opens of Python code in the block, in one message at its end."""
     opens: list[FileOpened] = []
-    stop_reports = report_opens(status, opens.append)
+    passed_opens: list[FileOpened] = []
+
+    def record_open(message: FileOpened) -> None:
+        opens.append(message)
+        if _is_passed_by_job(os.path.basename(os.fsdecode(message.name))):
+            passed_opens.append(message)
+
+    stop_reports = report_opens(status, record_open)
     yield
     stop_reports()
-    send_message(ConstructionOpens(opens))
+    send_message(ConstructionOpens(opens, passed_opens))
     opens.clear()
+
+
+def _is_passed_by_job(file_name: str) -> bool:
+    """Return whether the job's code is opening a file, or calls a function with its path."""
+    frame: FrameType | None = sys._getframe()
+    callee = None
+    while frame and _is_installed_code(frame.f_code.co_filename):
+        if frame.f_code.co_filename.startswith("<frozen importlib"):
+            return False
+        if frame.f_globals is not globals():
+            callee = frame
+        frame = frame.f_back
+    if not (frame and callee):
+        return frame is not None
+    arguments = inspect.getargvalues(callee)
+    values = [arguments.locals.get(name) for name in arguments.args]
+    if type(varargs := arguments.locals.get(arguments.varargs or "")) is tuple:
+        values += varargs
+    return any(
+        issubclass(type(value), str | PurePath) and os.path.basename(str(value)) == file_name
+        for value in values
+    )
+
+
+def _is_installed_code(path: str) -> bool:
+    return "-packages/" in path or path.startswith(_INSTALLED_PREFIXES)
 
 
 def report_opens(

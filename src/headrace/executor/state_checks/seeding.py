@@ -1,16 +1,20 @@
 """The script's seeds and a stage's constructor. See journal/bugs/global-seeds.md."""
 
 import _random
+import hashlib
 import pickle
 import random
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
-from typing import Any
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from importlib.machinery import ModuleSpec
+from types import ModuleType
+from typing import Any, cast
 
 import numpy.random
 
 from headrace.errors import ConfigurationError
+from headrace.executor.process.code_references import record_digest
 
 # The type stubs lack the objects behind the global functions.
 _RANDOM: Any = random
@@ -123,12 +127,51 @@ class DrawDetector:
 
 @contextmanager
 def apply_torch_state(state: bytes) -> Iterator[None]:
-    """Give the generator `state`, and afterwards its own one, unless the block has seeded it."""
+    """Give the generator `state`, and afterwards its own one, unless the block has seeded it.
+
+    If the block imports torch, that happens at the end of the import.
+    """
+    with ExitStack() as stack:
+        if "torch" in sys.modules:
+            stack.enter_context(_set_torch_state(state))
+        else:
+            finder = _TorchFinder(lambda: stack.enter_context(_set_torch_state(state)))
+            sys.meta_path.insert(0, finder)
+            stack.callback(sys.meta_path.remove, finder)
+        yield
+
+
+class _TorchFinder:
+    def __init__(self, handle_import: Callable[[], None]) -> None:
+        self._handle_import = handle_import
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        finders = (item for item in sys.meta_path if item is not self and name == "torch")
+        spec = next(filter(None, (item.find_spec(name, path, target) for item in finders)), None)
+        if spec and (loader := cast(Any, spec.loader)):
+
+            def execute_module(module: ModuleType) -> None:
+                del loader.exec_module
+                loader.exec_module(module)
+                self._handle_import()
+
+            loader.exec_module = execute_module
+        return spec
+
+
+@contextmanager
+def _set_torch_state(state: bytes) -> Iterator[None]:
     torch: Any = sys.modules["torch"]
     own_state, seed_generator, has_seeded = torch.get_rng_state(), torch.manual_seed, False
 
+    def record_draws() -> None:
+        """The rows depend on the script's seed only if the constructor has drawn from it."""
+        if not has_seeded and bytes(torch.get_rng_state().tolist()) != state:
+            record_digest("the script's seed of torch", hashlib.sha256(state).hexdigest()[:32])
+
     def record_seed(*args: Any, **kwargs: Any) -> Any:
         nonlocal has_seeded
+        record_draws()
         has_seeded = True
         return seed_generator(*args, **kwargs)
 
@@ -137,6 +180,7 @@ def apply_torch_state(state: bytes) -> Iterator[None]:
     try:
         yield
     finally:
+        record_draws()
         torch.manual_seed = seed_generator
         if not has_seeded:
             torch.set_rng_state(own_state)

@@ -8,6 +8,7 @@ import ast
 import dataclasses
 import enum
 import functools
+import hashlib
 import inspect
 import site
 import sys
@@ -18,7 +19,7 @@ from types import FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from headrace.pipeline.analysis.bytecode import Read, list_imports, list_names, list_reads
-from headrace.pipeline.analysis.hashing import SCALAR_TYPES
+from headrace.pipeline.analysis.hashing import DIGEST_CHARACTERS, SCALAR_TYPES
 from headrace.pipeline.analysis.imported_objects import MAX_MEMBER_COUNT, get_members
 from headrace.pipeline.analysis.local_modules import (
     find_local_module,
@@ -98,6 +99,13 @@ def compute_state(stage: Stage, volatile_names: Collection[str] = ()) -> StageSt
     hub_directory = getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", "")
     roots = filter(None, [*stage.root_directories, *site.getsitepackages(), hub_directory])
     return _StateWalker(roots, volatile_names).walk_stage(stage.method_name, stage.factory)
+
+
+def compute_class_digest(cls: type) -> str:
+    """Return one digest of the code and state that `cls` reaches, without start times."""
+    digests = _StateWalker(site.getsitepackages()).walk_stage("class", StageFactory(cls)).digests
+    items = sorted((key.component, text.split()[-1]) for key, text in digests.items())
+    return hashlib.sha256(repr(items).encode()).hexdigest()[:DIGEST_CHARACTERS]
 
 
 class _StateWalker(ProgramHasher):

@@ -44,6 +44,7 @@ from headrace.pipeline.analysis.local_modules import (
 from headrace.pipeline.analysis.object_state import describe_class, get_engine_options
 from headrace.pipeline.analysis.source_file import find_definition
 from headrace.pipeline.analysis.stage_effects import StageEffects
+from headrace.pipeline.executed_code import enable_code_digests
 from headrace.pipeline.functions import restore_script
 from headrace.pipeline.library_settings import (
     apply_settings,
@@ -115,6 +116,8 @@ class CodePackager:
         self._module_names: set[str] = set()
         self._free_bytes = _MAX_STAGE_BYTES
         self._class_pickles: dict[object, bytes] = {}
+        # By such a pickle.
+        self._class_digests: dict[bytes, str] = {}
         self._variable_programs: dict[type, bytes] = {}
         # The definitions of the items and of earlier stages, to which rows may refer, by their ids.
         self._row_definitions: dict[int, object] = {id(cls): cls for cls in item_classes}
@@ -126,7 +129,17 @@ class CodePackager:
             root = _add_process_state(stage_name, factory)
             if programs := self._package_row_classes(capture):
                 root = _DeferredCall(register_programs, (root, programs))
-            data = self._pickle_program(root, capture, self._package_script(capture))
+            script = self._package_script(capture)
+            digests = {
+                name: self._class_digests[data]
+                for name, data in script.items()
+                if type(data) is bytes
+            }
+            if not str(getattr(getattr(factory, "fn", None), "__module__", "")).startswith(
+                "headrace."
+            ):
+                root = _DeferredCall(enable_code_digests, (root, digests))
+            data = self._pickle_program(root, capture, script)
         options = get_engine_options(getattr(factory, "fn", None)) or {}
         columns = {value for name, value in options.items() if name.endswith("_column")}
         if column := options.get("checksum_column"):
@@ -259,13 +272,18 @@ class CodePackager:
 
     def _pickle_class(self, cls: object) -> bytes | None:
         """Pickle a class that the stage does not refer to, unless it may hold a secret."""
+        # It imports numpy, which a client that only watches jobs does not need.
+        from headrace.pipeline.fingerprint.state_walker import compute_class_digest
+
         if isinstance(cls, type) and cls not in self._class_pickles:
             with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
                 CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)  # It checks the size.
                 capture = Capture(cls, set(), _MAX_DEFINITION_BYTES)
                 if id(cls) in self._row_definitions or not _has_data(capture.definitions.values()):
                     capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
-                    self._class_pickles[cls] = self._pickle_program(cls, capture, {})
+                    data = self._pickle_program(cls, capture, {})
+                    self._class_digests[data] = compute_class_digest(cls)
+                    self._class_pickles[cls] = data
         return self._class_pickles.get(cls)
 
 

@@ -185,6 +185,10 @@ class ModulesImported(_Message):
     """The top-level modules of libraries that the executor's later messages depend on."""
 
     names: list[str]
+    # By their description: the digests of code and seeds that the fingerprint does not reach.
+    code_digests: dict[str, str] = {}
+    # The modules of the job itself.
+    sent_names: list[str] = []
 
 
 class FileOpened(_Message):
@@ -199,9 +203,11 @@ class FileOpened(_Message):
 
 
 class ConstructionOpens(_Message):
-    """Precedes `Ready` under the gate, which cannot tell these opens from those of native code."""
+    """Precedes `Ready`. The gate cannot tell these opens from those of native code."""
 
     opens: list[FileOpened]
+    # Those whose path comes from the job's own code.
+    passed_opens: list[FileOpened] = []
 
 
 class RequestBlock(_Message):

@@ -1,6 +1,7 @@
 """What a stage reads besides its code and its rows: local files and installed libraries."""
 
 import os
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 from functools import partial
@@ -13,19 +14,23 @@ from msgspec import Struct
 # own:          a file that the job has written. It is recorded as a "file", without a vote.
 # volatile:     one file of `volatile_files`. Its size and time only inform replay.
 # library:      one top-level module that was not sent with the job.
-ObservationKind = Literal["construction", "file", "own", "volatile", "library"]
+# code:         local code, or a seed, that the stage has reached although no fingerprint does.
+ObservationKind = Literal["construction", "file", "own", "volatile", "library", "code"]
 ObservationKey = tuple[int, ObservationKind, str]
 # required: the file is older than the run, so every construction must read the same content.
 # download: it has changed during the run, and the constructor has not computed it by itself. It is
 #           compared with the downloads of the same name.
 # optional: another construction may read it or not, as with a cache or a scratch file.
-FileRole = Literal["required", "download", "optional"]
+# installed: it is exempt. It is compared if the other side has the same `relative_path`.
+FileRole = Literal["required", "download", "optional", "installed"]
 # Digests of a file's path and directory entries. Two opens that share one have the same file.
 FileIds = tuple[int, ...]
 
 # The identifiers of a stage's constructions. The first requires only the files that Python code
 # has opened, which every worker sees. The second requires all, and only gated workers vote on it.
 PYTHON_CONSTRUCTION, GATE_CONSTRUCTION = "", "gate"
+# This one has the exempt data files. Workers must agree on them, but no table records them.
+INSTALLED_CONSTRUCTION = "installed"
 # By stage: how many sidecars a table records, and how many files that no single input names.
 MAX_INPUT_FILE_COUNT, MAX_SHARED_FILE_COUNT = 64, 1024
 # The value of a file that a call has looked for in vain.
@@ -38,7 +43,8 @@ class FileDigest(Struct, frozen=True, array_like=True):
     path: str
     digest: str
     role: FileRole = "required"
-    # The path as it was opened, if that is relative to the worker's directory.
+    # The path as it was opened, if that is relative to the worker's directory. For an installed
+    # file, what identifies it on all machines.
     relative_path: str = ""
 
 
@@ -82,6 +88,13 @@ class Observation(Struct, frozen=True, omit_defaults=True):
         """Whether a write by a stage makes the file a scratch file."""
         return self.is_own or self.value == MISSING_VALUE
 
+    def is_binding_for(self, other: "Observation") -> bool:
+        """Return whether rows from `other`, if it has another value, would mix two pipelines."""
+        if self.kind == "file":  # The file of a single input may change with that input.
+            readers = (self.readers or frozenset()) & (other.readers or frozenset())
+            return self.is_unnamed or other.is_unnamed or not readers
+        return self.kind in ("construction", "code")
+
     def agrees_with(self, other: "Observation") -> bool:
         if RETRACTED_VALUE in (self.value, other.value):
             return True
@@ -118,7 +131,14 @@ def find_changed_file(first: Sequence[FileDigest], second: Sequence[FileDigest])
         digests = {file.digest for file in other_files}
         required = {file.path: file.digest for file in other_files if file.role == "required"}
         downloads = {os.path.basename(file.path) for file in other_files if file.role == "download"}
+        installed = defaultdict[str, set[str]](set)
+        for file in other_files:
+            installed[file.relative_path].add(file.digest)
         for file in files:
+            if file.role == "installed" and file.digest not in installed.get(
+                file.relative_path, {file.digest}
+            ):
+                return file.path
             if file.role == "required" and required.get(file.path, file.digest) != file.digest:
                 return file.path
             is_expected = file.role == "required" or (

@@ -33,6 +33,7 @@ from headrace.table.commit.pipelines import (
     PipelineFingerprint,
     list_differences,
     record_files,
+    relax_for_replay,
     select_revision,
     update_fingerprint,
 )
@@ -191,7 +192,8 @@ class TableCommitter:
         summary = self._summary
         if not summary.table_totals.committed_count:
             return []
-        return update_fingerprint(summary.pipelines[summary.revision], self._pipeline).files
+        files = update_fingerprint(summary.pipelines[summary.revision], self._pipeline).files
+        return relax_for_replay(files) if self.has_unaccepted_pipeline else files
 
     @property
     def has_rows(self) -> bool:

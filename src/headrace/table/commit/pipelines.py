@@ -3,6 +3,7 @@
 import glob
 import os
 import re
+from collections import defaultdict
 from typing import Self
 
 from msgspec import Struct
@@ -16,7 +17,12 @@ from headrace.protocol.fingerprint_components import (
     list_changed_components,
 )
 from headrace.protocol.messages.job import JobSpec, OnChange
-from headrace.protocol.messages.observation import RETRACTED_VALUE, Observation, ObservationKey
+from headrace.protocol.messages.observation import (
+    RETRACTED_VALUE,
+    FileDigest,
+    Observation,
+    ObservationKey,
+)
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
 _VERSION_PREFIX = "version was "
@@ -37,6 +43,8 @@ class PipelineFingerprint(Struct, frozen=True):
     digests: list[dict[str, str]] | None = None
     # Earlier revisions whose outcomes `on_change="keep"` has made current for this pipeline.
     kept_revisions: list[int] = []
+    # For such an earlier revision: it had the fingerprint of the pipeline that has kept it.
+    equals_keeper: bool = False
     # The files and libraries that the stages have read. Format version 3 stored none.
     files: list[Observation] = []
     # Each stage's `StageSpec.legacy_digests`. Only the fingerprint of a job has them.
@@ -129,9 +137,13 @@ def describe_volatile_remedy(path: str) -> str:
 
 
 def build_file_refusal(difference: str, path: str) -> TableError:
+    """`path` is empty if `difference` is about code."""
+    remedy = "Pass"
+    if path:
+        volatile_remedy = describe_volatile_remedy(path)
+        remedy = f"If the file is data that changes between jobs, {volatile_remedy}. Otherwise pass"
     return TableError(
-        f"the table holds the output of another pipeline: {difference}. If the file is data that "
-        f"changes between jobs, {describe_volatile_remedy(path)}. Otherwise pass "
+        f"the table holds the output of another pipeline: {difference}. {remedy} "
         'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
         "change does not affect it, or use another table URI."
     )
@@ -175,13 +187,18 @@ def select_revision(
     ]
     if on_change == "keep":
         kept_revisions = sorted({revision, *equal_revisions[-1:]})
+        equal_indexes = {i for i in kept_revisions if not list_differences(pipelines[i], pipeline)}
         pipeline = update_fingerprint(pipelines[revision], pipeline)
         # Their outcomes now belong to `pipeline`, so no job can return to them.
         pipelines = [
-            replace(item, stages=[], digests=None) if index in kept_revisions else item
+            replace(item, stages=[], digests=None, equals_keeper=index in equal_indexes)
+            if index in kept_revisions
+            else item
             for index, item in enumerate(pipelines)
         ]
         return [*pipelines, replace(pipeline, kept_revisions=kept_revisions)], len(pipelines)
+    if on_change == "reprocess":
+        pipelines = [_release_changed_revisions(item, pipelines) for item in pipelines]
     if not (differences := list_differences(pipelines[revision], pipeline)):
         return pipelines, revision
     if on_change == "replay" and pipelines[revision].version == pipeline.version:
@@ -193,10 +210,46 @@ def select_revision(
     return [*pipelines, pipeline.remove_legacy_digests()], len(pipelines)
 
 
+def _release_changed_revisions(
+    keeper: PipelineFingerprint, pipelines: list[PipelineFingerprint]
+) -> PipelineFingerprint:
+    """Return `keeper` without the kept revisions that had another fingerprint, file or code."""
+    files = {item.key: item for item in keeper.files}
+
+    def has_changed(old: Observation) -> bool:
+        new = files.get(old.key, old)
+        return old.is_binding_for(new) and not old.agrees_with(new)
+
+    kept_revisions = [
+        index
+        for index in keeper.kept_revisions
+        if pipelines[index].equals_keeper and not any(map(has_changed, pipelines[index].files))
+    ]
+    return replace(keeper, kept_revisions=kept_revisions)
+
+
 def update_fingerprint(old: PipelineFingerprint, new: PipelineFingerprint) -> PipelineFingerprint:
     """Return `new` with the `kept_revisions` and the `files` of `old`."""
     files = _move_files(old, new.stages)
     return replace(new.remove_legacy_digests(), kept_revisions=old.kept_revisions, files=files)
+
+
+def relax_for_replay(observations: list[Observation]) -> list[Observation]:
+    """Return the record that binds an edited pipeline, which a replay must accept.
+
+    Its code may differ, and its constructors may read what its calls have read.
+    """
+    call_files = defaultdict[int, tuple[FileDigest, ...]](tuple)
+    for item in observations:
+        if item.kind == "file":
+            call_files[item.stage_index] += (FileDigest("", item.value, "optional"),)
+    return [
+        replace(item, files=item.files + call_files[item.stage_index])
+        if item.kind == "construction"
+        else item
+        for item in observations
+        if item.kind != "code"
+    ]
 
 
 def record_files(

@@ -11,9 +11,11 @@ from pathlib import Path
 from headrace.errors import HeadraceError
 from headrace.executor.process.launcher import ForkServer, LaunchError
 from headrace.protocol.messages.job import Requirements
+from headrace.protocol.release import has_other_release_installed
 from headrace.units import MIB, format_size
 from headrace.worker.environments.commands import CommandRunner, find_program
 from headrace.worker.environments.overlay import Overlay
+from headrace.worker.observation.libraries import find_library
 from headrace.worker.runtime.options import WorkerOptions
 
 logger = logging.getLogger(__name__)
@@ -31,12 +33,17 @@ class InstallationError(HeadraceError):
     """A job's requirements cannot be installed on this worker."""
 
 
+# Executors inherit it from the fork server, but report the version that is installed.
+_PRELOADED_MODULE_NAME = "numpy"
+
+
 class EnvironmentManager:
     """Call its methods only while no executor runs."""
 
     def __init__(self, fork_server: ForkServer, options: WorkerOptions, directory: Path) -> None:
         self.commands = CommandRunner(fork_server, options.memory_bytes)
         self._fork_server = fork_server
+        self._preloaded_library = find_library(_PRELOADED_MODULE_NAME)
         self._options = options
         self._directory = directory
         # By the digest of their lock, the least recently used first.
@@ -71,9 +78,13 @@ class EnvironmentManager:
     async def _activate(self, requirements: Requirements | None) -> list[str]:
         try:
             overlay = await self._install_overlay(requirements) if requirements else None
+            library = await asyncio.to_thread(find_library, _PRELOADED_MODULE_NAME)
+            # A new server would also load another release of Headrace, if one is installed.
+            is_outdated = library != self._preloaded_library and not has_other_release_installed()
             await self._fork_server.set_interpreter(
-                str(overlay.python_path) if overlay else sys.executable
+                str(overlay.python_path) if overlay else sys.executable, is_outdated=is_outdated
             )
+            self._preloaded_library = library if is_outdated else self._preloaded_library
         except (LaunchError, OSError) as error:
             raise InstallationError(f"cannot use the job's environment: {error}") from error
         return [str(overlay.package_directory)] if overlay else []

@@ -10,9 +10,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from headrace.memory.opens import OpenCall
+from headrace.protocol.messages.executor import ModulesImported
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.observation import (
     GATE_CONSTRUCTION,
+    INSTALLED_CONSTRUCTION,
     PYTHON_CONSTRUCTION,
     FileDigest,
     FileRole,
@@ -26,9 +28,11 @@ from headrace.worker.observation.executor_waits import ExecutorWaits
 from headrace.worker.observation.exemptions import Exemptions
 from headrace.worker.observation.file_reader import EMPTY_DIGEST, Stamp
 from headrace.worker.observation.input_names import RunningInput
+from headrace.worker.observation.installed_files import InstalledFiles
 from headrace.worker.observation.open_files import OpenFiles
 from headrace.worker.observation.opened_file import WRITE_FLAGS, OpenedFile
 from headrace.worker.observation.run_observer import RunObserver, describe_file, describe_libraries
+from headrace.worker.observation.source_files import SourceFiles, describe_code, describe_sources
 from headrace.worker.observation.written_files import compute_path_id
 
 _BYTECODE_PATTERN = re.compile(rb"__pycache__/([^/.]+)\.[^/]+\.pyc$")
@@ -55,6 +59,7 @@ class ExecutorObserver:
         stages: list[StageSpec],
         first_index: int,
         exempt_paths: list[str],
+        module_directory: str,
     ) -> None:
         self.is_constructed = self.uses_network = False
         self._run = run_observer
@@ -62,7 +67,7 @@ class ExecutorObserver:
         self._stages = dict(enumerate(stages, first_index))
         self._first_index = first_index
         self._exemptions = {
-            index: Exemptions(exempt_paths, stage.named_paths, stage.source_paths)
+            index: Exemptions(exempt_paths, stage.named_paths)
             for index, stage in self._stages.items()
         }
         self._user_indexes = [key for key, stage in self._stages.items() if stage.observes_files]
@@ -78,6 +83,11 @@ class ExecutorObserver:
         self._call_files = CallFiles(
             run_observer, self._waits, self._open_files, lambda: self.uses_network
         )
+        self._installed_files = {
+            index: InstalledFiles(run_observer, self._waits) for index in self._user_indexes
+        }
+        source_paths = (path for stage in stages for path in stage.source_paths)
+        self._source_files = SourceFiles(source_paths, module_directory)
         for index in self._user_indexes:
             run_observer.begin_construction(index)
 
@@ -91,12 +101,15 @@ class ExecutorObserver:
 
     @property
     def needs_output_check(self) -> bool:
-        return bool(self._open_files) or self._call_files.needs_output_check
+        return bool(self._open_files or self._source_files) or self._call_files.needs_output_check
 
     def select_file(
-        self, call: OpenCall, activity: int, *, is_main_thread: bool
+        self, call: OpenCall, activity: int, *, is_main_thread: bool, is_passed: bool = False
     ) -> OpenedFile | None:
-        """Return the file of `call`, unless it is exempt. `activity` is from the status cell."""
+        """Return the file of `call`, unless it is exempt. `activity` is from the status cell.
+
+        `is_passed` means that the path comes from the job's own code.
+        """
         index = self._first_index + (activity if activity < BACKOFF else activity - BACKOFF)
         if index not in self._user_indexes:
             if index in self._stages and is_main_thread:
@@ -108,9 +121,16 @@ class ExecutorObserver:
         path = os.fsdecode(call.path)
         if call.is_program and os.path.dirname(path) in os.get_exec_path():
             return None  # It is installed, like a library.
-        if self._exemptions[index].is_exempt(normal_path := os.path.normpath(path)):
-            if call.flags & WRITE_FLAGS:  # It may be read through a symlink.
+        normal_path, is_write = os.path.normpath(path), bool(call.flags & WRITE_FLAGS)
+        patterns = self._stages[index].volatile_files
+        is_observed = not (is_write or (patterns and is_volatile(normal_path, patterns)))
+        if self._source_files.add_file(index, normal_path, is_observed=is_observed):
+            return None
+        if self._exemptions[index].is_exempt(normal_path):
+            if is_write:  # It may be read through a symlink.
                 self._run.written_files.add_file((compute_path_id(normal_path),))
+            elif is_observed and not (self.is_constructed or call.is_program):
+                self._installed_files[index].add_file(normal_path, is_passed=is_passed)
             return None
         name = os.path.normpath(os.fsdecode(call.name))
         name = name if call.directory == self._directory else normal_path
@@ -144,11 +164,17 @@ class ExecutorObserver:
             await self._call_files.check_read(file, inputs)
         return True
 
-    async def check_modules(self, module_names: list[str]) -> bool:
-        """Return True once the libraries of `module_names` are accepted for all stages."""
-        keys = [(index, name) for index in self._stages for name in module_names]
+    async def check_modules(self, message: ModulesImported) -> bool:
+        """Return True once the libraries and the code of `message` are accepted for all stages."""
+        self._source_files.add_imports(message.sent_names)
+        keys = [(index, name) for index in self._stages for name in message.names]
         await self._waits.wait_for_acceptance(
             await self._files.run_call(partial(describe_libraries, keys, self._run.job_paths))
+        )
+        # No worker votes on code that it has not reached, so its libraries are compared first.
+        digests = message.code_digests.items()
+        await self._waits.wait_for_acceptance(
+            [describe_code(index, *item) for index in self._user_indexes for item in digests]
         )
         return True
 
@@ -169,14 +195,22 @@ class ExecutorObserver:
             observations += self._describe_construction(index, files, earlier_files)
             # Without fusion, a later stage may read them itself, such as at a shared import.
             earlier_files += [replace(file, role="optional") for file in files]
+            if installed := await self._installed_files.pop(index).list_digests():
+                observations.append(
+                    Observation(index, "construction", INSTALLED_CONSTRUCTION, files=(*installed,))
+                )
+            else:
+                self._run.abstain((index, "construction", INSTALLED_CONSTRUCTION))
         self._end_construction(has_failed=False)
         await self._waits.wait_for_acceptance(observations)
+        await self._check_source_files()
         return True
 
     async def check_output(
         self, pid: int, segments: list[Segment], list_inputs: Callable[[], list[RunningInput]]
     ) -> bool:
         """Return True once process `pid` may emit `segments`, or False if it must be replaced."""
+        await self._check_source_files()
         if self._call_files.needs_output_check:
             input_ids = {segment.input_id for segment in segments}
             if not await self._call_files.check_output(pid, input_ids, list_inputs()):
@@ -187,6 +221,11 @@ class ExecutorObserver:
         self._end_construction(has_failed=True)
         for file in self._loaded_files.values():
             file.digest.cancel()
+
+    async def _check_source_files(self) -> None:
+        if paths := self._source_files.take_paths():
+            observations = await self._files.run_call(partial(describe_sources, paths))
+            await self._waits.wait_for_acceptance(observations)
 
     def _describe_construction(
         self, index: int, files: list[FileDigest], earlier_files: list[FileDigest]

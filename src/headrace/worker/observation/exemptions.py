@@ -21,7 +21,7 @@ _INSTALLATION_NAMES = ("bin", "etc", "include", "lib", "lib64", "share", "ssl", 
 # Credentials, settings, the caches of compilers and fonts, and the telemetry of ONNX Runtime.
 _HOME_NAMES = (
     *(".aws", ".azure", ".huggingface", ".kube", ".ssh"),
-    *(".config", ".keras/keras.json", ".nv", ".triton"),
+    *(".config/gcloud", ".keras/keras.json", ".nv", ".triton"),
 )
 _CACHE_NAMES = ("Microsoft", "fontconfig", "matplotlib", "numba", "torch/kernels")
 # Each holds the path of credentials, or of the cache of a compiler.
@@ -31,9 +31,13 @@ _PATH_VARIABLES = (
     *("GOOGLE_APPLICATION_CREDENTIALS", "HF_TOKEN_PATH", "NETRC", "REQUESTS_CA_BUNDLE"),
     *("SSL_CERT_DIR", "SSL_CERT_FILE"),
     *("CUDA_CACHE_PATH", "HF_XET_CACHE", "NUMBA_CACHE_DIR", "TORCHINDUCTOR_CACHE_DIR"),
-    *("MPLCONFIGDIR", "TORCH_EXTENSIONS_DIR", "TRITON_CACHE_DIR", "XDG_CONFIG_HOME"),
+    *("MPLCONFIGDIR", "TORCH_EXTENSIONS_DIR", "TRITON_CACHE_DIR"),
 )
 _HUGGING_FACE_NAMES = ("stored_tokens", "token", "xet")
+_STATE_PATTERN = re.compile(
+    r"^/(dev|proc|run|sys|var/run)/|^/etc/(hostname|hosts|machine-id)$|/\.git/"
+    r"|/\.(env(\.[^/]*)?|netrc|[^/]*token)$|\.(crt|key|pem)$"
+)
 _EXEMPT_PATTERN = re.compile(
     # Bytecode and the metadata of distributions.
     r"/__pycache__/|\.(dist|egg)-info/"
@@ -55,12 +59,8 @@ _EXEMPT_PATTERN = re.compile(
 
 def list_exempt_paths(scratch_directory: Path) -> list[str]:
     """Return the exempt files and directories of this worker. It blocks."""
-    home = os.path.expanduser("~")
-    cache = os.environ.get("XDG_CACHE_HOME", f"{home}/.cache")
-    hugging_face_home = os.environ.get("HF_HOME", f"{cache}/huggingface")
     paths = [
         *_SYSTEM_PATHS,
-        *_SYSTEM_CACHES,
         *list_package_paths(),
         str(scratch_directory),
         str(Path(__file__).parents[2]),
@@ -69,6 +69,26 @@ def list_exempt_paths(scratch_directory: Path) -> list[str]:
             for root in (sys.prefix, sys.base_prefix)
             for name in _INSTALLATION_NAMES
         ),
+        os.path.expanduser("~/.config"),
+        *filter(None, [os.environ.get("XDG_CONFIG_HOME")]),
+        *_list_state_paths(),
+    ]
+    return [resolve(path) for path in paths for resolve in (os.path.abspath, os.path.realpath)]
+
+
+def is_machine_state(path: str) -> bool:
+    """Return whether an exempt file differs between machines by design. It blocks."""
+    prefixes = tuple(f"{os.path.abspath(item)}/" for item in _list_state_paths())
+    return f"{path}/".startswith(prefixes) or bool(_STATE_PATTERN.search(path))
+
+
+def _list_state_paths() -> list[str]:
+    """Return the paths of credentials, of telemetry and of the caches of compilers."""
+    home = os.path.expanduser("~")
+    cache = os.environ.get("XDG_CACHE_HOME", f"{home}/.cache")
+    hugging_face_home = os.environ.get("HF_HOME", f"{cache}/huggingface")
+    paths = [
+        *_SYSTEM_CACHES,
         *(f"{home}/{name}" for name in _HOME_NAMES),
         *(f"{root}/{name}" for root in (cache, f"{home}/.cache") for name in _CACHE_NAMES),
         *(f"{hugging_face_home}/{name}" for name in _HUGGING_FACE_NAMES),
@@ -76,19 +96,13 @@ def list_exempt_paths(scratch_directory: Path) -> list[str]:
     ]
     with suppress(KeyError, OSError):  # A container's user may have no name.
         paths.append(f"{tempfile.gettempdir()}/torchinductor_{getpass.getuser()}")
-    return [resolve(path) for path in paths for resolve in (os.path.abspath, os.path.realpath)]
+    return paths
 
 
 class Exemptions:
     """The longest of `exempt_paths` and `named_paths` that contains a file decides about it."""
 
-    def __init__(
-        self,
-        exempt_paths: Iterable[str],
-        named_paths: Iterable[str],
-        source_paths: Iterable[str] = (),
-    ) -> None:
-        self._source_prefixes = tuple(f"{path}/" for path in source_paths)
+    def __init__(self, exempt_paths: Iterable[str], named_paths: Iterable[str]) -> None:
         library_paths = os.environ.get("LD_LIBRARY_PATH", "").split(":")
         self._library_paths = set(map(os.path.normpath, library_paths))
         self._named_paths = set(map(os.path.normpath, named_paths))
@@ -98,9 +112,6 @@ class Exemptions:
     def is_exempt(self, path: str) -> bool:
         """`path` must be absolute and normalized."""
         if path.startswith(_VIRTUAL_PREFIXES):
-            return True
-        # `torch.compile` reads the job's own code, and so does a process pool that imports it.
-        if path.endswith(".py") and f"{path}/".startswith(self._source_prefixes):
             return True
         if path in self._named_paths:
             return False

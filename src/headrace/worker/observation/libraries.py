@@ -16,6 +16,7 @@ from headrace.protocol.release import compute_source_digest, read_installed_rele
 _METADATA_PATTERN = re.compile(r"([^-]+)-([^-+]+)(\+[^-]*)?(-.*)?\.(dist|egg)-info")
 # The top-level entry of a module in a RECORD file.
 _RECORD_PATTERN = re.compile(rb"\n(\w+)[/.]")
+_PACKAGE_FILE_PATTERN = re.compile(r".*/(?:site|dist)-packages/(.*)")
 
 
 class Library(NamedTuple):
@@ -30,6 +31,11 @@ class _Directory:
         self.path = path
         matches = filter(None, map(_METADATA_PATTERN.fullmatch, sorted(os.listdir(path))))
         self._libraries = {match[0]: Library(match[1], match[2]) for match in matches}
+
+    def find_build(self, entry: str) -> str:
+        """Return the names and whole versions of the distributions that have files in `entry`."""
+        names = [key for key, item in self._libraries.items() if item.name.lower() == entry.lower()]
+        return " ".join(names or self.owners.get(entry, ()))
 
     def find_owner(self, relative_path: str) -> Library | None:
         """Return the distribution that has installed the module or package at `relative_path`."""
@@ -73,6 +79,17 @@ def find_library(module_name: str, job_paths: Sequence[str] = ()) -> Library | N
                     return owner  # Each machine may have compiled its own extension.
                 return Library(module_name, f"source {compute_source_digest(path)}")
     return None
+
+
+def identify_package_file(path: str, job_paths: Sequence[str] = ()) -> str | None:
+    """Return a key that a file has in each installation of one build, or None if it is in none."""
+    for directory in _list_directories(job_paths):
+        if path.startswith(prefix := f"{directory.path}/"):
+            relative_path = path.removeprefix(prefix)
+            if build := directory.find_build(relative_path.partition("/")[0]):
+                return f"{build} {relative_path}"
+    match = _PACKAGE_FILE_PATTERN.fullmatch(path)
+    return match[1] if match else None
 
 
 def list_package_paths() -> list[str]:

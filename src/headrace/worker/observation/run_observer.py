@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from headrace.protocol.messages.control import ReportObservations, StartRun, UpdateObservations
 from headrace.protocol.messages.observation import (
     GATE_CONSTRUCTION,
+    INSTALLED_CONSTRUCTION,
     MAX_INPUT_FILE_COUNT,
     MISSING_VALUE,
     PYTHON_CONSTRUCTION,
@@ -296,8 +297,11 @@ class RunObserver:
         """The coordinator may be waiting for the vote of this construction."""
         self._construction_counts[stage_index] -= 1
         if has_failed and not self._construction_counts[stage_index]:
-            identifiers = (PYTHON_CONSTRUCTION, GATE_CONSTRUCTION)
+            identifiers = (PYTHON_CONSTRUCTION, GATE_CONSTRUCTION, INSTALLED_CONSTRUCTION)
             self._send_report(abstentions=[(stage_index, "construction", i) for i in identifiers])
+
+    def abstain(self, key: ObservationKey) -> None:
+        self._send_report(abstentions=[key])
 
     def repeat_reports(self) -> None:
         """Call it on each new connection, and when a provisional run is confirmed."""

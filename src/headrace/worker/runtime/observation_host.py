@@ -73,8 +73,10 @@ class ObservationHost:
                 self._add_barrier(self._check_file(file, message.attempt_id))
         elif isinstance(message, ConstructionOpens):
             self._observer.set_python_files(filter(None, map(self._select_file, message.opens)))
+            for item in message.passed_opens:
+                self._select_file(item, is_passed=True)
         elif isinstance(message, ModulesImported):
-            self._add_barrier(self._observer.check_modules(message.names))
+            self._add_barrier(self._observer.check_modules(message))
         elif type(message) is Ready:
             self._held_messages.append(message)
             self._add_barrier(self._check_construction(set(self._tasks)))
@@ -102,9 +104,11 @@ class ObservationHost:
         self._deliver_message(message)
         self._remove_barrier()
 
-    def _select_file(self, message: FileOpened) -> OpenedFile | None:
+    def _select_file(self, message: FileOpened, *, is_passed: bool = False) -> OpenedFile | None:
         call = OpenCall(message.directory, message.name, message.flags)
-        return self._observer.select_file(call, message.activity, is_main_thread=True)
+        return self._observer.select_file(
+            call, message.activity, is_main_thread=True, is_passed=is_passed
+        )
 
     def _check_file(self, file: OpenedFile, attempt_id: int) -> Coroutine[Any, Any, bool]:
         self._observer.uses_network |= self._status.read_status().uses_network

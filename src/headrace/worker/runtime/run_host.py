@@ -205,7 +205,13 @@ class RunHost:
         status_offset = resources.memory.free_status_offsets.pop()
         status = StatusCell(resources.memory.view, status_offset)
         first_index = [stage.name for stage in self.run.stages].index(command.stages[0].name)
-        observer = ExecutorObserver(self.observer, command.stages, first_index, self._exempt_paths)
+        observer = ExecutorObserver(
+            self.observer,
+            command.stages,
+            first_index,
+            self._exempt_paths,
+            str(self.directory / "modules"),
+        )
         table_mask = StageTree(self.run.stages).get_table_mask(first_index)
         config = Configure(
             stages=command.stages,
@@ -219,7 +225,7 @@ class RunHost:
             is_background=command.is_background,
             reports_imports=command.stages[0].kind not in ("fetch", "write"),
             reports_opens=observer.observes_files and not self.observer.is_gated,
-            reports_construction_opens=observer.observes_files and self.observer.is_gated,
+            reports_construction_opens=observer.observes_files,
         )
         list_inputs = partial(self._list_inputs, executor_id)
         executor = ExecutorHost(executor_id, config, status, self.post_event, observer, list_inputs)

@@ -1,0 +1,80 @@
+"""Finds the code that a stage reaches by a name in its data, which no fingerprint can follow."""
+
+import functools
+import importlib.util
+import opcode
+import sys
+from collections.abc import Callable, Iterable
+from types import FrameType, ModuleType
+from typing import Any
+
+# A module, and one of its variables or "" for all.
+Reference = tuple[str, str]
+# Given new references and the names of new modules, it returns digests by their description.
+CodeDigester = Callable[[Iterable[Reference], Iterable[str]], dict[str, str]]
+
+# These load the stages and the rows, which the fingerprint covers.
+_ENGINE_PACKAGES = ("headrace", "cloudpickle")
+
+_digester: CodeDigester | None = None
+_known_references: set[Reference] = set()
+_new_references: list[Reference] = []
+_new_digests: dict[str, str] = {}
+
+
+def set_digester(digester: CodeDigester) -> None:
+    global _digester
+    _digester = digester
+
+
+def record_digest(description: str, digest: str) -> None:
+    _new_digests[description] = digest
+
+
+def take_digests(new_module_names: Iterable[str]) -> dict[str, str]:
+    """Return the digests of what the stages have reached since the previous call."""
+    digests = dict(_new_digests)
+    _new_digests.clear()
+    if _digester and (_new_references or new_module_names):
+        references = [_new_references.pop() for _ in range(len(_new_references))]
+        digests |= _digester(references, new_module_names)
+    return digests
+
+
+def observe_references() -> None:
+    """Record the classes that pickles name, and the modules that are imported by a string."""
+    import_module, pickled_module_names = importlib.import_module, set[str]()
+
+    @functools.wraps(import_module)
+    def import_and_record(name: str, package: str | None = None) -> ModuleType:
+        module = import_module(name, package)
+        _add_reference((importlib.util.resolve_name(name, package), ""), sys._getframe(1))
+        return module
+
+    def observe_event(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "pickle.find_class":
+            module_name, name = map(str, arguments)
+            pickled_module_names.add(module_name)
+            _add_reference((module_name, name.partition(".")[0]), sys._getframe().f_back)
+        elif event == "import" and arguments[0] not in pickled_module_names:
+            frame = sys._getframe().f_back
+            if frame and _is_calling_import(frame):
+                _add_reference((arguments[0], ""), frame)
+
+    importlib.import_module = import_and_record
+    sys.addaudithook(observe_event)
+
+
+def _add_reference(reference: Reference, frame: FrameType | None) -> None:
+    caller = str(frame.f_globals.get("__name__")) if frame else ""
+    if reference not in _known_references and caller.partition(".")[0] not in _ENGINE_PACKAGES:
+        _known_references.add(reference)
+        _new_references.append(reference)
+
+
+def _is_calling_import(frame: FrameType) -> bool:
+    """Return whether `frame` calls `__import__`, as opposed to running an import statement."""
+    code = frame.f_code
+    return (
+        "__import__" in code.co_names and code.co_code[frame.f_lasti] != opcode.opmap["IMPORT_NAME"]
+    )

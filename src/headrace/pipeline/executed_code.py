@@ -1,0 +1,212 @@
+"""Digests, in an executor, of the local code that a stage reaches without naming it.
+
+That is a class in a pickle, a module that is imported by a string, and what a module hands to a
+registry. Each digest covers the syntax of a definition and of all local code that it mentions.
+"""
+
+import ast
+import functools
+import hashlib
+import sys
+import warnings
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from importlib.util import resolve_name
+from pathlib import Path
+from types import FunctionType, ModuleType
+from typing import Any
+
+from headrace.executor.process.code_references import Reference, set_digester
+from headrace.executor.process.observation import get_module_variable, is_exempt_module
+from headrace.pipeline.analysis.local_modules import find_local_files, is_library_path
+from headrace.pipeline.analysis.source_file import describe_syntax
+from headrace.pipeline.pinned_sources import read_source
+from headrace.protocol.messages.job import SCRIPT_MODULE_NAMES
+
+_Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
+_DIGEST_LENGTH = 32
+
+# By name: the client's digests of the script's classes to which only a pickle can refer.
+_script_digests: dict[str, str] = {}
+
+
+def enable_code_digests(value: Any, script_digests: dict[str, str]) -> Any:
+    """Return `value`. The pickle of a stage calls this."""
+    _script_digests.update(script_digests)
+    set_digester(_compute_digests)
+    return value
+
+
+class _ModuleIndex:
+    """The top-level statements of a module, by the variables that they bind or modify."""
+
+    def __init__(self, tree: ast.Module, package: str) -> None:
+        self.package = package
+        self.statements = defaultdict[str, list[ast.stmt]](list)
+        self.imports = defaultdict[str, list[Reference]](list)
+        # The definitions, and the other statements that bind no variable, such as calls.
+        self.definitions: list[_Definition] = []
+        self.effects: list[ast.stmt] = []
+        for statement in filter(_is_run_by_import, tree.body):
+            if isinstance(statement, _Definition):
+                self.definitions.append(statement)
+                self.statements[statement.name].append(statement)
+                continue
+            for name, reference in _iterate_imports(statement, package):
+                self.imports[name].append(reference)
+            if isinstance(statement, ast.Import | ast.ImportFrom):
+                continue
+            is_assignment = isinstance(statement, ast.Assign | ast.AnnAssign) and not any(
+                isinstance(node, ast.Attribute | ast.Subscript) and type(node.ctx) is ast.Store
+                for node in ast.walk(statement)
+            )
+            self.effects += () if is_assignment else (statement,)
+            for name in _list_names(statement, only_bound=is_assignment):
+                self.statements[name].append(statement)
+
+
+def _compute_digests(
+    references: Iterable[Reference], module_names: Iterable[str]
+) -> dict[str, str]:
+    digests = {}
+    registered = (item for name in module_names for item in _list_registered_names(name))
+    for module_name, name in {*references, *registered}:
+        if module_name in SCRIPT_MODULE_NAMES:
+            digest = _script_digests.get(name)
+        else:
+            digest = _hash_closure((module_name, name)) if _is_local_module(module_name) else None
+        if digest:
+            owner = "the script" if module_name in SCRIPT_MODULE_NAMES else f"module {module_name}"
+            digests[f"{name} of {owner}" if name else owner] = digest
+    return digests
+
+
+def _hash_closure(root: Reference) -> str:
+    references, visited, descriptions = [root], {root}, []
+    for module_name, name in references:
+        index = _read_index(module_name)
+        is_bound = index and (name in index.statements or name in index.imports)
+        if name and not is_bound and (submodule := (f"{module_name}.{name}", "")) not in visited:
+            references.append(submodule)
+            visited.add(submodule)
+        if not index:
+            continue
+        names = [name] if name else [*index.statements, *index.imports]
+        mentioned = [(module_name, item) for item in names]
+        mentioned += index.imports.get(name, ())
+        if name and not is_bound:
+            mentioned += [(item[0], name) for item in index.imports.get("*", ())]
+        if statements := index.statements.get(name):
+            syntax = describe_syntax(ast.Module(list(statements), []), is_portable=True)
+            descriptions.append(repr((module_name, name, syntax)))
+            for statement in statements:
+                mentioned += [(module_name, item) for item in _list_names(statement)]
+                mentioned += [item for _, item in _iterate_imports(statement, index.package)]
+        if name in index.imports:
+            descriptions.append(repr((module_name, name, index.imports[name])))
+        references += (new_references := set(mentioned) - visited)
+        visited |= new_references
+    text = "\n".join(sorted(descriptions))
+    return hashlib.sha256(text.encode(errors="backslashreplace")).hexdigest()[:_DIGEST_LENGTH]
+
+
+def _list_registered_names(module_name: str) -> list[Reference]:
+    """Return the definitions that the import of a module has passed to other code."""
+    if not (_is_local_module(module_name) and (index := _read_index(module_name))):
+        return []
+    module = sys.modules[module_name]
+    names = {
+        node.name
+        for node in index.definitions
+        if not all(_is_standard(item, module) for item in node.decorator_list)
+        or _has_subclass_hook(get_module_variable(module, node.name))
+    }
+    names.update(name for statement in index.effects for name in _list_names(statement))
+    names = {name for name in names if _is_local_code(get_module_variable(module, name))}
+    for statement in index.effects:
+        if any(isinstance(node, ast.Lambda) for node in ast.walk(statement)):
+            names.update(_list_names(statement))
+    return [(module_name, name) for name in names]
+
+
+def _is_standard(decorator: ast.expr, module: ModuleType) -> bool:
+    while isinstance(decorator, ast.Call | ast.Attribute):
+        decorator = decorator.func if isinstance(decorator, ast.Call) else decorator.value
+    value = get_module_variable(module, getattr(decorator, "id", ""))
+    owner = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
+    return str(owner).partition(".")[0] in sys.stdlib_module_names
+
+
+def _has_subclass_hook(value: object) -> bool:
+    """Return whether a base class of a library can have registered `value` by its name."""
+    return isinstance(value, type) and any(
+        "__init_subclass__" in vars(base)
+        and base.__module__.partition(".")[0] not in (*sys.stdlib_module_names, "headrace")
+        for base in value.__mro__[1:]
+    )
+
+
+def _is_local_code(value: Any) -> bool:
+    """A decorator that returns a wrapper has kept no reference, unlike that of a registry."""
+    is_plain = issubclass(type(value), type | FunctionType) and "__wrapped__" not in vars(value)
+    return is_plain and _is_local_module(str(value.__module__))
+
+
+def _is_local_module(name: str) -> bool:
+    path = get_module_variable(module := sys.modules.get(name), "__file__")
+    is_source = isinstance(path, str) and path.endswith(".py") and "/site-packages/" not in path
+    return is_source and is_exempt_module(module) and not is_library_path(path)
+
+
+@functools.cache
+def _read_index(module_name: str) -> _ModuleIndex | None:
+    """Return None unless the module is local. It need not have been imported."""
+    if _is_local_module(module_name):
+        path = Path(get_module_variable(sys.modules[module_name], "__file__"))
+    else:
+        files = () if module_name in sys.modules else find_local_files(module_name)
+        if not (paths := [path for name, path in files if name == module_name]):
+            return None
+        path = paths[0]
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            tree = ast.parse(read_source(path))
+    except (OSError, SyntaxError, ValueError):
+        return None
+    is_package = path.stem == "__init__"
+    return _ModuleIndex(tree, module_name if is_package else module_name.rpartition(".")[0])
+
+
+def _is_run_by_import(statement: ast.stmt) -> bool:
+    return not (isinstance(statement, ast.If) and "__name__" in _list_names(statement.test))
+
+
+def _list_names(root: ast.AST, *, only_bound: bool = False) -> set[str]:
+    names, nodes = set(), [root]
+    for node in nodes:
+        annotation = (
+            node.annotation if isinstance(node, ast.arg) else getattr(node, "returns", None)
+        )
+        nodes += (child for child in ast.iter_child_nodes(node) if child is not annotation)
+        if isinstance(node, ast.Name) and (type(node.ctx) is ast.Store or not only_bound):
+            names.add(node.id)
+        elif isinstance(node, _Definition) and not isinstance(root, _Definition):
+            names.add(node.name)  # It is defined under a condition.
+    return names
+
+
+def _iterate_imports(root: ast.AST, package: str) -> Iterator[tuple[str, Reference]]:
+    """Yield each variable that the imports in `root` bind, with what it refers to."""
+    for node in ast.walk(root):
+        if isinstance(node, ast.Import):
+            for alias in node.names:
+                yield alias.asname or alias.name.partition(".")[0], (alias.name, "")
+        elif isinstance(node, ast.ImportFrom):
+            try:
+                module_name = resolve_name("." * node.level + (node.module or ""), package)
+            except ImportError:
+                continue
+            for alias in node.names:
+                yield alias.asname or alias.name, (module_name, alias.name.strip("*"))
+                if module_name == package:  # A package binds its own submodule.
+                    yield alias.asname or alias.name, (f"{module_name}.{alias.name}", "")

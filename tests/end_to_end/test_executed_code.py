@@ -1,0 +1,170 @@
+"""Local code that a stage reaches by a name in its data is part of its pipeline."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.support.commands import run_headrace
+from tests.support.node_processes import NodeProcesses
+
+pytestmark = pytest.mark.slow
+
+# The edit is within the tolerance of replay.
+NET = """
+def get_scale():
+    return 1.00
+
+class Net:
+    def forward(self):
+        return 100 * get_scale()
+
+def train():  # Old comment.
+    return 1
+"""
+STAGE = """
+import importlib, os, pickle, runpy
+
+class Embedder:
+    def __init__(self):
+        self.model = {model}
+
+    def __call__(self, row):
+        return {{"score": self.model.forward()}}
+"""
+PIPELINE = """
+import os, headrace as hr
+pipeline = hr.from_items(range(int(os.environ["COUNT"]))).map(Embedder).write_delta("table")
+"""
+LOAD_PICKLE = 'pickle.load(open("model.pkl", "rb"))'
+# A library's registry, as the standard library has one.
+REGISTER = """
+import builtins
+def register(cls):
+    builtins.registry = {cls.__name__: cls}
+    return cls
+"""
+CREATE = 'importlib.import_module("builtins").registry["Net"]()'
+
+
+def build_package(model, net=NET, imports=""):
+    return {
+        "studio/__init__.py": "",
+        "studio/net.py": net,
+        "studio/stages.py": imports + STAGE.format(model=model),
+        "pipeline.py": f"from studio.stages import Embedder{PIPELINE}",
+    }
+
+
+def build_script(definitions):
+    return {"pipeline.py": definitions + STAGE.format(model=LOAD_PICKLE) + PIPELINE}
+
+
+# The files, the code that defines the class of the pickle, and whether unused code may change.
+PROJECTS = {
+    "pickle_of_module": (build_package(LOAD_PICKLE), "from studio.net import Net", True),
+    "pickle_of_stage_module": (
+        build_package(LOAD_PICKLE, "", NET),
+        "from studio.stages import Net",
+        True,
+    ),
+    "pickle_of_script": (build_script(NET), NET, True),
+    "import_module": (
+        build_package('importlib.import_module(open("config").read()).Net()'),
+        "",
+        False,
+    ),
+    "import_function": (build_package('__import__(open("config").read()).net.Net()'), "", False),
+    "decorator": (
+        build_package(
+            CREATE, REGISTER + NET.replace("class", "@register\nclass"), "import studio.net"
+        ),
+        "",
+        True,
+    ),
+    "registration_call": (build_package(CREATE, "", f"{REGISTER}{NET}\nregister(Net)"), "", True),
+    "run_path": (
+        build_package('runpy.run_path(os.path.dirname(__file__) + "/net.py")["Net"]()'),
+        "",
+        False,
+    ),
+}
+
+
+@pytest.fixture(params=["local", "cluster"])
+def run_job(request, tmp_path):
+    """A local cluster imports the modules in place, and any other one from their copies."""
+
+    def run_job(count, *options, expected_code=0):
+        arguments = ("run", "pipeline.py", *local_options, *options)
+        return run_headrace(
+            tmp_path,
+            *arguments,
+            expected_code=expected_code,
+            COUNT=str(count),
+            PYTHONDONTWRITEBYTECODE="1",
+            **variables,
+        )
+
+    if request.param == "local":
+        local_options, variables = ("--cpus=1", "--memory=768MiB"), {}
+        yield run_job
+        return
+    with NodeProcesses(tmp_path) as nodes:
+        nodes.start_coordinator()
+        nodes.start_worker()
+        local_options = ()
+        variables = {"HEADRACE_ADDRESS": nodes.address, "HEADRACE_TOKEN": nodes.token}
+        yield run_job
+
+
+def write_project(directory, name):
+    files, pickled_code, _ = PROJECTS[name]
+    for path, text in (files | {"config": "studio.net"}).items():
+        (directory / path).parent.mkdir(exist_ok=True)
+        (directory / path).write_text(text)
+    if pickled_code:
+        code = f'{pickled_code}\nimport pickle; pickle.dump(Net(), open("model.pkl", "wb"))'
+        subprocess.run([sys.executable, "-B", "-c", code], cwd=directory, check=True)
+
+
+def edit_project(directory, name, old, new):
+    for path in (directory / path for path in PROJECTS[name][0]):
+        path.write_text(path.read_text().replace(old, new))
+
+
+@pytest.mark.parametrize("name", PROJECTS)
+def test_edit_of_code_that_only_data_names_is_refused(run_job, tmp_path, name):
+    write_project(tmp_path, name)
+    run_job(2)
+    edit_project(tmp_path, name, "Old comment", "New comment")
+    if PROJECTS[name][2]:
+        edit_project(tmp_path, name, "return 1\n", "return 2\n")
+    run_job(3)
+    edit_project(tmp_path, name, "1.00", "1.01")
+
+    assert "which has changed" in run_job(4, expected_code=1).stderr
+
+
+@pytest.mark.parametrize("run_job", ["local"], indirect=True)
+def test_replay_accepts_a_harmless_edit_of_the_stage_and_of_such_code(run_job, tmp_path):
+    write_project(tmp_path, name := "pickle_of_module")
+    run_job(2)
+    edit_project(tmp_path, name, "100 * get_scale()", "get_scale() * 100")
+    edit_project(tmp_path, name, "self.model", "self.net")
+
+    run_job(3, "--on-change=replay")
+    run_job(4)
+
+
+@pytest.mark.parametrize("run_job", ["local"], indirect=True)
+@pytest.mark.parametrize(("model", "expected_code"), [("torch.rand(1).item()", 1), ("1", 0)])
+def test_new_seed_of_torch_is_refused_if_the_constructor_draws(
+    run_job, tmp_path, model, expected_code
+):
+    pytest.importorskip("torch")
+    stage = STAGE.format(model=model).replace("self.model.forward()", "1.0")
+    for seed in (0, 1):
+        script = f"import torch; torch.manual_seed({seed})\n{stage}{PIPELINE}"
+        (tmp_path / "pipeline.py").write_text(script)
+        run_job(2 + seed, "--memory=2GiB", expected_code=seed and expected_code)
