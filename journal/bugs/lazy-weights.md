@@ -33,4 +33,6 @@ Filtering `stat` in the gate would see native tests too, but would suspend each 
 **Not solved.** A download that a call deletes after loading it makes the same system calls as a temporary file. Without the gate, native opens are invisible.
 A stage that has read 1,024 files with computed names records a further one only if two inputs open it on one worker.
 
+Weights that a call picks by a changing path look like a model per language. Refusing a new file of a replayed input would miss every loader that caches, because a new input usually opens the file first.
+
 **Tests.** `tests/end_to_end/test_binding_files.py`, `test_lazy_models.py`, `test_scratch_files.py`, `tests/worker/test_input_names.py`.
