@@ -36,7 +36,7 @@ def read_requirements(option: RequirementsOption) -> Requirements | None:
         lines = _expand_lines([os.fspath(item) for item in items], Path(), ())
     if not any(line.strip() and not line.lstrip().startswith("#") for line in lines):
         return None
-    time = datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+    time = datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
     return Requirements("\n".join(lines), time)
 
 

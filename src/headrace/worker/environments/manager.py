@@ -27,6 +27,10 @@ _BUDGET_PER_TASK_BYTES = 256 * MIB
 # uv's cache does not notice a new build of one version in a source directory or a flat index. It
 # does for the path of a wheel.
 _REBUILT_SOURCE_PATTERN = re.compile(r"(?:^|[\s=@])(?:-f|--find-links|(?:file:|/)(?!\S+\.whl\b))")
+# uv's report that an index without upload times has no release for `--exclude-newer`.
+_MISSING_TIMES_PATTERN = re.compile(r"is missing an upload date.*No solution found", re.DOTALL)
+# One failure can be a transient error of the index.
+_MAX_FAILURE_COUNT = 2
 
 
 class InstallationError(HeadraceError):
@@ -117,7 +121,7 @@ class EnvironmentManager:
         if not (executable := find_program("uv")):
             raise InstallationError("the job has requirements, but uv is not on the worker's PATH")
         command = [
-            *(executable, "pip", "install", "--quiet", "--color=never"),
+            *(executable, "pip", "install", "--no-progress", "--color=never"),
             f"--directory={overlay.directory}",
             f"--python={overlay.python_path}",
             f"--requirements={overlay.requirements_path}",
@@ -126,8 +130,9 @@ class EnvironmentManager:
         if _REBUILT_SOURCE_PATTERN.search(requirements.text) or "UV_FIND_LINKS" in os.environ:
             command.append("--no-cache" if os.environ.get("UV_OFFLINE") else "--refresh")
         variables = self._build_variables()
-        # A worker that joins later must find the same versions. Some indexes have no upload times.
-        for options in ([f"--exclude-newer={requirements.submission_time}"], []):
+        # A worker that joins later must find the same versions.
+        options, failure_count = [f"--exclude-newer={requirements.submission_time}"], 0
+        while failure_count < _MAX_FAILURE_COUNT:
             result = await self.commands.run_command([*command, *options], variables)
             if result.has_exceeded_budget:
                 budget = format_size(self._options.memory_bytes)
@@ -136,6 +141,10 @@ class EnvironmentManager:
                 )
             if not result.exit_code:
                 return
+            if options and _MISSING_TIMES_PATTERN.search(result.output):
+                options = []
+            else:
+                failure_count += 1
         raise InstallationError(
             f"uv cannot install the job's requirements (exit code {result.exit_code}):\n"
             f"{result.output}"
