@@ -39,3 +39,15 @@ Now only the client of a local cluster creates the directory, since it shares ev
 directory is itself an unused mount point, it exists. So a worker whose root file system is not the client's does not put the first marker on that file system.
 A marker from the coordinator was the runner-up, but the coordinator would need the mount. The cost is one `mkdir` on a cluster. An unused mount point on another
 local file system of the only worker is still taken for the mount.
+
+## What a worker cannot decide
+
+Two first jobs, each with one worker on another machine than the client, store files in `/data/files`. `/data` is a local disk of the worker, and `files` is an empty directory on it.
+
+| Situation | Correct answer |
+|---|---|
+| The worker's machine exports `/data` to the readers of the table | Store the files |
+| A shared volume should be mounted at `/data/files`, and is not | Refuse the worker |
+
+The device, the type of file system and the content are equal in both. No second worker exists to compare with, and neither the client nor the coordinator needs the mount, so a marker of theirs would refuse the
+first job too. `/etc/fstab` would show only some cases of the second, and none in a container. The test is `tests/known_issues/test_unused_mount_point.py`.
