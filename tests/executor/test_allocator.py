@@ -75,3 +75,24 @@ def test_full_collections_resume_after_construction():
         assert gc.get_threshold()[:2] == thresholds[:2]
 
     assert gc.get_threshold() == thresholds
+
+
+MEASURE_GAPS = """
+import os
+from headrace.executor.process.allocator import return_large_blocks
+
+def read_charged_bytes():
+    return int(open("/proc/self/statm").read().split()[5]) * os.sysconf("SC_PAGE_SIZE")
+
+return_large_blocks(512 << 20)
+initial_bytes = read_charged_bytes()
+blocks = [bytearray(size) for _ in range(4) for size in (16 << 20, 1 << 20)]
+del blocks[::2]
+print(read_charged_bytes() - initial_bytes)
+"""
+
+
+def test_freed_blocks_leave_no_gaps_while_memory_is_short():
+    command = [sys.executable, "-c", MEASURE_GAPS]
+
+    assert int(subprocess.check_output(command, env=os.environ | DEFAULT_ENVIRONMENT)) < 16 * MIB

@@ -11,6 +11,7 @@ from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.exchange.transfers import Receiver
+from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.grants import GrantQueue
 from headrace.worker.execution.pools.pool_set import PoolSet
@@ -119,3 +120,18 @@ def test_task_of_mixed_shapes_leaves_the_other_executors_their_share_of_the_last
         models.dispatch_tasks()
 
     assert executor.task_rows == 4
+
+
+def test_task_says_whether_a_running_input_has_restarted_for_memory(pools):
+    pool, flow = pools[1], pools[1].flow
+
+    def take_task(attempt_id):
+        flow.enqueue_segments(1, [Segment(attempt_id, 1, "input", (), 1, 0, 0)])
+        return pool._take_task(pool.executors[0], 1)
+
+    assert not take_task(1).is_memory_short
+
+    flow.retry_with_smaller_windows(1)
+    flow.add_attempt(Attempt(3, 1, pool.context.peer))
+
+    assert take_task(3).is_memory_short

@@ -20,6 +20,8 @@ _RETAINED_BLOCK_SHARE = 1 / 32
 _MAX_RETAINED_BLOCK_BYTES = 512 * MIB
 # With larger frames, a gap in the heap could make an input oversized. A share of the budget.
 _MAX_RETAINED_FRAME_SHARE = 1 / 8
+# While memory is short, the gaps that smaller blocks leave stay within the ledger's slack.
+_MIN_RETURNED_BLOCK_SHARE = 1 / 64
 
 
 @contextlib.contextmanager
@@ -35,8 +37,17 @@ def postpone_full_collections() -> Iterator[None]:
 def retain_large_blocks(budget_bytes: int, min_bytes: int = MMAP_THRESHOLD_BYTES) -> None:
     """Let malloc reuse blocks of `min_bytes`, and larger ones if `budget_bytes` has room."""
     size_bytes = int(_RETAINED_BLOCK_SHARE * budget_bytes / len(os.sched_getaffinity(0)))
+    _set_thresholds(max(min_bytes, min(size_bytes, _MAX_RETAINED_BLOCK_BYTES)))
+
+
+def return_large_blocks(budget_bytes: int) -> None:
+    """Make malloc unmap each large block when it is freed. A gap in the heap stays charged."""
+    _set_thresholds(min(int(_MIN_RETURNED_BLOCK_SHARE * budget_bytes), MMAP_THRESHOLD_BYTES))
+
+
+def _set_thresholds(size_bytes: int) -> None:
     if MALLOC_THRESHOLD_VARIABLES.items() <= os.environ.items():  # The user has set no others.
-        set_malloc_thresholds(max(min_bytes, min(size_bytes, _MAX_RETAINED_BLOCK_BYTES)))
+        set_malloc_thresholds(size_bytes)
 
 
 class FrameRetention:

@@ -22,6 +22,7 @@ from headrace.executor.failures.classification import (
 )
 from headrace.executor.failures.retries import RetryBudget
 from headrace.executor.failures.tracebacks import format_message, format_traceback
+from headrace.executor.process.allocator import retain_large_blocks, return_large_blocks
 from headrace.executor.process.observation import ImportObserver
 from headrace.executor.state_checks.isolation import split_record
 from headrace.libc import release_free_memory
@@ -91,6 +92,7 @@ class ExecutorContext:
         self.input_id = ""
         # `RunTask.max_heap_bytes` of the latest task.
         self.max_heap_bytes = 0
+        self._is_memory_short = False
         # They free memory when the supervisor is short of it.
         self.trim_listeners: list[Callable[[], None]] = [release_free_memory]
         self._read_channel(timeout_s=None)
@@ -173,6 +175,11 @@ class ExecutorContext:
         self.network.scan_sockets()
         self.retry_budget.begin_task(task)
         self.max_heap_bytes = task.max_heap_bytes
+        if task.is_memory_short:
+            return_large_blocks(self.config.budget_bytes)
+        elif self._is_memory_short:
+            retain_large_blocks(self.config.budget_bytes)
+        self._is_memory_short = task.is_memory_short
 
     def finish_task(
         self,

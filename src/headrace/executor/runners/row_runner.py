@@ -166,7 +166,8 @@ class RowRunner:
         self._retention.release_blocks()
 
     def _record_array(self, size_bytes: int) -> None:
-        if self._task and not self._task.is_retry:  # A fragmented heap may have caused the retry.
+        # A fragmented heap may have caused the retry.
+        if self._task and not (self._task.is_retry or self._task.is_memory_short):
             self._retention.record_array(size_bytes)
 
     def _track_row(self, row: Row, row_index: int) -> Row:

@@ -91,6 +91,8 @@ class RunTask(_Message):
     min_part_count: int = 1
     # Before a fork: the tables of all `segments`.
     table_mask: int = 0
+    # An input that runs on the worker has started again for lack of memory.
+    is_memory_short: bool = False
 
 
 class GrantBlock(_Message):

@@ -570,6 +570,7 @@ class Pool(ABC):
             task.table_mask = self._table_mask = reduce(operator.or_, masks)
         if flow.running_limits:
             task.stage_count = self._required_stage_count
+            task.is_memory_short = any(v.window_divisor > 1 for v in flow.running_limits.values())
         if segments[0].is_suspect:
             # The `row_key` of a failure depends on the fusion, so the plan splits no suspect.
             task.stage_count = task.stage_count or len(self.stages)
