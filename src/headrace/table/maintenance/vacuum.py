@@ -172,8 +172,6 @@ class _VacuumPlan:
         for log in (snapshot.log, snapshot.error_table.log):
             if log.state.metadata:
                 self._select_files(log, objects, retention_hours)
-        if snapshot.has_committed_head:
-            self.expired_paths += snapshot.chain.list_unused_inputs(info.path for info in objects)
         self.expired_paths += _list_unused_parts(snapshot, objects)
 
     def try_execute(self) -> bool:
