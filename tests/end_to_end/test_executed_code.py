@@ -69,6 +69,7 @@ PROJECTS = {
         True,
     ),
     "pickle_of_script": (build_script(NET), NET, True),
+    "pickle_of_unsent_module": (build_script("") | {"net.py": NET}, "from net import Net", True),
     "import_module": (
         build_package('importlib.import_module(open("config").read()).Net()'),
         "",
@@ -134,7 +135,9 @@ def edit_project(directory, name, old, new):
 
 
 @pytest.mark.parametrize("name", PROJECTS)
-def test_edit_of_code_that_only_data_names_is_refused(run_job, tmp_path, name):
+def test_edit_of_code_that_only_data_names_is_refused(request, run_job, tmp_path, name):
+    if "unsent" in name and "cluster" in request.node.callspec.id:
+        pytest.skip("only a local cluster can import a module that was not sent")
     write_project(tmp_path, name)
     run_job(2)
     edit_project(tmp_path, name, "Old comment", "New comment")

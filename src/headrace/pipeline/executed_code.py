@@ -17,10 +17,14 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from headrace.executor.process.code_references import Reference, set_digester
-from headrace.executor.process.observation import get_module_variable, is_exempt_module
+from headrace.executor.process.observation import (
+    get_module_variable,
+    is_exempt_module,
+    open_unobserved,
+)
 from headrace.pipeline.analysis.local_modules import find_local_files, is_library_path
 from headrace.pipeline.analysis.source_file import describe_syntax
-from headrace.pipeline.pinned_sources import read_source
+from headrace.pipeline.pinned_sources import get_pinned_source
 from headrace.protocol.messages.job import SCRIPT_MODULE_NAMES
 
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
@@ -170,11 +174,19 @@ def _read_index(module_name: str) -> _ModuleIndex | None:
         path = paths[0]
     try:
         with warnings.catch_warnings(action="ignore"):
-            tree = ast.parse(read_source(path))
+            tree = ast.parse(_read_source(path))
     except (OSError, SyntaxError, ValueError):
         return None
     is_package = path.stem == "__init__"
     return _ModuleIndex(tree, module_name if is_package else module_name.rpartition(".")[0])
+
+
+def _read_source(path: Path) -> bytes:
+    """Return the text from which the module at `path` is imported. The stage is not reading it."""
+    if source := get_pinned_source(path):
+        return source
+    with open_unobserved(str(path), "rb") as file:
+        return file.read()
 
 
 def _is_run_by_import(statement: ast.stmt) -> bool:

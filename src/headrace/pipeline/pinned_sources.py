@@ -24,10 +24,9 @@ def load_with_sources(package_names: set[str], sources: dict[str, bytes], data: 
     return pickle.loads(data)
 
 
-def read_source(path: Path) -> bytes:
-    """Return the text from which the module at `path` is imported."""
+def get_pinned_source(path: Path) -> bytes | None:
     source = _sources.get(os.path.realpath(path))
-    return zlib.decompress(source) if source else path.read_bytes()
+    return zlib.decompress(source) if source else None
 
 
 class _PinningFinder:

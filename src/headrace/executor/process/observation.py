@@ -90,12 +90,12 @@ def exempt_imports() -> None:
         is_module = os.fspath(path).endswith((".py", ".pyc"))
         if not (is_module and (_is_pinned(loader) or _is_imported(loader))):
             return get_data(loader, path)
-        with _open_unobserved(path, "rb") as file:
+        with open_unobserved(path, "rb") as file:
             return file.read()
 
     SourceFileLoader.get_data = read_module  # type: ignore[method-assign,assignment]
     # Tracebacks and `inspect` read source files through it.
-    tokenize._builtin_open = _open_unobserved  # type: ignore[attr-defined]
+    tokenize._builtin_open = open_unobserved  # type: ignore[attr-defined]
 
 
 @contextlib.contextmanager
@@ -173,7 +173,7 @@ def _is_found(loader: SourceFileLoader) -> bool:
     return path.rsplit("/", depth)[0] in _search_path
 
 
-def _open_unobserved(path: str, mode: Literal["rb"]) -> BinaryIO:
+def open_unobserved(path: str, mode: Literal["rb"]) -> BinaryIO:
     return open(_open_descriptor(path, os.O_RDONLY), mode)
 
 
