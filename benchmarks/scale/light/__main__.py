@@ -54,7 +54,8 @@ class Cluster:
             self.hosts[self._start_process("benchmarks.scale.light.host", *arguments)] = path
 
     def lose_hosts(self, host_count: int, signal_number: int) -> None:
-        for host in list(self.hosts)[:host_count]:
+        """The first host always survives, so that its workers show the effect on the others."""
+        for host in list(self.hosts)[1 : 1 + host_count]:
             host.send_signal(signal_number)
             del self.hosts[host]
 
@@ -84,14 +85,16 @@ def monitor_job(cluster: Cluster, client: headrace.Client, job, options) -> tupl
     start_s, lost_count = time.time(), HOST_COUNT // 3
     loss_signal = signal.SIGKILL if options.resets_connections else signal.SIGSTOP
     actions = {
-        "loss": (options.loss_at_s, lambda: cluster.lose_hosts(lost_count, loss_signal)),
-        "replacement": (
-            options.loss_at_s + options.replacement_delay_s,
-            lambda: cluster.start_hosts(lost_count, options.workers // HOST_COUNT),
-        ),
         "takeover": (options.takeover_at_s, cluster.suspend_active_coordinator),
         "cancellation": (options.duration_s, job.cancel),
     }
+    for index in range(options.loss_count):
+        loss_s, suffix = options.loss_at_s + index * options.loss_interval_s, index or ""
+        actions[f"loss{suffix}"] = (loss_s, lambda: cluster.lose_hosts(lost_count, loss_signal))
+        actions[f"replacement{suffix}"] = (
+            loss_s + options.replacement_delay_s,
+            lambda: cluster.start_hosts(lost_count, options.workers // HOST_COUNT),
+        )
     times_s, samples, latencies_s, peak_bytes = {}, [(start_s, cluster.measure_cpu_time())], [], 0
     next_status_s = start_s
     while True:
@@ -208,6 +211,8 @@ def main() -> None:
     parser.add_argument("--max-duration-s", type=float, default=18_000, help="of one video")
     parser.add_argument("--duration-s", type=float, default=np.inf, help="then cancel the job")
     parser.add_argument("--loss-at-s", type=float, default=np.inf, help="of a third of the workers")
+    parser.add_argument("--loss-count", type=int, default=1)
+    parser.add_argument("--loss-interval-s", type=float, default=60.0)
     parser.add_argument("--resets-connections", action="store_true", help="else they go silent")
     parser.add_argument("--replacement-delay-s", type=float, default=0.0)
     parser.add_argument("--takeover-at-s", type=float, default=np.inf)
