@@ -19,6 +19,7 @@ class ConnectivityMonitor:
     def __init__(self, predecessor: Connectivity, start_time_s: float) -> None:
         self.connectivity = self._predecessor = predecessor
         self._deadline_s = start_time_s + predecessor.isolation_timeout_s
+        self._peak_count = 0
 
     def check_isolation(
         self, worker_count: int, timed_out_count: int, time_s: float, lost_count: int = 0
@@ -27,8 +28,12 @@ class ConnectivityMonitor:
 
         It should if most workers have timed out. After a timeout, it also should if no worker is
         connected, if most of the predecessor's workers have not arrived, or if most are lost,
-        because a firewall's reset looks like a worker's exit.
+        because a firewall's reset looks like a worker's exit. That timeout starts again while more
+        workers arrive than ever before, because a successor would need as long to accept them.
         """
+        if worker_count > self._peak_count:
+            self._peak_count = worker_count
+            self._deadline_s = max(self._deadline_s, time_s + MIN_ISOLATION_TIMEOUT_S)
         timeout_s = min(2 * self._predecessor.isolation_timeout_s, MAX_ISOLATION_TIMEOUT_S)
         if (
             2 * worker_count >= max(self._predecessor.worker_count, 1)

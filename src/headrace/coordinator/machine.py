@@ -210,8 +210,7 @@ class Coordinator:
             case events.Tick():
                 self._handle_tick()
             case events.Resumed(_, pause_s):
-                for open_job in self._open_jobs.values():
-                    open_job.observer.record_pause(pause_s, self._time_s)
+                self._registry.record_pause(pause_s, self._time_s)
             case events.TerminationRequested():
                 if event.has_other_release_installed or self._registry.has_other_release:
                     self._registry.drain_workers()

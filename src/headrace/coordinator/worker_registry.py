@@ -123,6 +123,13 @@ class WorkerRegistry:
     def is_draining(self) -> bool:
         return self._is_terminating and any(worker.is_moving for worker in self.workers.values())
 
+    def record_pause(self, duration_s: float, time_s: float) -> None:
+        """Take a time in which the coordinator did not run, and which is no worker's silence."""
+        for worker in self.workers.values():
+            worker.last_message_s = min(worker.last_message_s + duration_s, time_s)
+        for open_job in self._open_jobs.values():
+            open_job.observer.record_pause(duration_s, time_s)
+
     def drain_workers(self) -> None:
         """Let all workers commit the inputs that they can finish, and then wait without a job."""
         self._is_terminating = True

@@ -41,6 +41,9 @@ STANDBY_POLL_INTERVAL_S = 0.5
 CONNECTION_TIMEOUT_S = 3.0
 # Above the number of objects in one heartbeat of every worker, which the next ones free.
 GC_THRESHOLD = 100_000
+# The event loop releases the GIL for each system call, and then waits this long for a busy thread.
+# At Python's 5 ms, one pass over 2,000 sockets outlasts the lease and the workers' timeout.
+GIL_SWITCH_INTERVAL_S = 0.0002
 # After a takeover all workers connect at once. More threads would wait for the event loop.
 TLS_THREAD_COUNT = 4
 
@@ -94,6 +97,7 @@ def run_coordinator(
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     gc.set_threshold(GC_THRESHOLD)
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     sys.meta_path.insert(0, PandasBlocker())
     uvloop.run(serve_until_signal())
 

@@ -3,16 +3,19 @@
 import asyncio
 import contextlib
 import logging
+import threading
 import time
 from collections.abc import Callable
 from functools import partial
 
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.connectivity import ConnectivityMonitor
+from headrace.coordinator.events import TICK_INTERVAL_S
 from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.runtime.fenced_state import (
     LEASE_TIMEOUT_S,
     RENEWAL_INTERVAL_S,
+    FencedState,
     SupersededError,
 )
 from headrace.coordinator.runtime.job_store import JobStore
@@ -21,10 +24,13 @@ from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.errors import StorageError
 from headrace.protocol.messages.requests import Term
 from headrace.protocol.messages.status import JobHistory
+from headrace.protocol.transport.framing import KEEPALIVE_INTERVAL_S, MAX_SILENT_INTERVALS
 
 logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_S = 0.5
+# Workers leave a coordinator whose event loop has not run for this long.
+STUCK_LOOP_TIMEOUT_S = MAX_SILENT_INTERVALS * KEEPALIVE_INTERVAL_S
 
 
 async def load_records(job_store: JobStore, thread: SerialThread) -> list[JobRecord]:
@@ -56,6 +62,8 @@ class StateDriver:
         self._unsaved_histories: dict[int, JobHistory] = {}
         self._unsaved_results: dict[int, JobRecord] = {}
         self._last_error: str | None = None
+        # The event loop sets these for `_lease_thread`.
+        self._loop_progress_s, self._is_isolated = 0.0, False
 
     def get_lease_overdue_time(self) -> float:
         """Return for how many seconds a takeover may have gone unnoticed too long, or 0."""
@@ -100,24 +108,27 @@ class StateDriver:
         return await self._write_state(lambda store: store.state.write_values({})) is None
 
     async def renew_lease(self, machine: Coordinator) -> None:
-        """Renew until cancelled. With too few workers, a standby is invited to take over."""
+        """Renew until cancelled. With too few workers, a standby is invited to take over.
+
+        Renewals do not wait for the event loop, but pause while it is stuck.
+        """
         if self._job_store is None:
             return
-        state, has_failed = self._job_store.state, False
+        state, stop = self._job_store.state, threading.Event()
         monitor = ConnectivityMonitor(state.connectivity, time.monotonic())
-        while True:
-            await asyncio.sleep(RENEWAL_INTERVAL_S)
-            start_s, lost_count = time.monotonic(), machine.count_lost_workers()
-            is_isolated = monitor.check_isolation(*machine.count_workers(), start_s, lost_count)
-            state.connectivity = monitor.connectivity
-            renew = partial(state.renew_lease, is_vacant=is_isolated)
-            try:
-                await self._lease_thread.run_call(renew)
-                has_failed = False
-            except StorageError as error:
-                if not has_failed:
-                    logger.warning("cannot renew the lease in --state: %s", error)
-                has_failed = True
+        self._loop_progress_s = time.monotonic()
+        renew = partial(self._renew_until_stopped, state, stop)
+        renewals = asyncio.wrap_future(self._lease_thread.submit_call(renew))
+        try:
+            while not (await asyncio.wait([renewals], timeout=TICK_INTERVAL_S))[0]:
+                time_s, lost_count = time.monotonic(), machine.count_lost_workers()
+                counts = machine.count_workers()
+                self._is_isolated = monitor.check_isolation(*counts, time_s, lost_count)
+                state.connectivity, self._loop_progress_s = monitor.connectivity, time_s
+            renewals.result()
+        finally:
+            stop.set()
+            renewals.cancel()
 
     async def release_lease(self) -> None:
         """Let a standby take over at once, after the writes that were started."""
@@ -131,6 +142,19 @@ class StateDriver:
     def close(self) -> None:
         self._write_thread.close()
         self._lease_thread.close()
+
+    def _renew_until_stopped(self, state: FencedState, stop: threading.Event) -> None:
+        has_failed = False
+        while not stop.wait(RENEWAL_INTERVAL_S):
+            if time.monotonic() >= self._loop_progress_s + STUCK_LOOP_TIMEOUT_S:
+                continue
+            try:
+                state.renew_lease(is_vacant=self._is_isolated)
+                has_failed = False
+            except StorageError as error:
+                if not has_failed:
+                    logger.warning("cannot renew the lease in --state: %s", error)
+                has_failed = True
 
     def _get_unconfirmed_time(self) -> float:
         return time.monotonic() - self._job_store.state.confirmation_s if self._job_store else 0.0

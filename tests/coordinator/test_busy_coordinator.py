@@ -1,0 +1,86 @@
+"""A coordinator that is late keeps its lease and its workers. One that is stuck does not."""
+
+import asyncio
+import math
+import threading
+import time
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from headrace.coordinator import events
+from headrace.coordinator.connectivity import Connectivity, ConnectivityMonitor
+from headrace.coordinator.machine import Coordinator
+from headrace.coordinator.runtime import state_driver
+from headrace.coordinator.runtime.fenced_state import SupersededError
+from tests.support.coordinator_harness import start_cluster
+
+
+@pytest.fixture(autouse=True)
+def shorten_renewal_interval(monkeypatch):
+    monkeypatch.setattr(state_driver, "RENEWAL_INTERVAL_S", 0.01)
+
+
+def run_with_renewals(renew_lease, run_scenario):
+    """Call `run_scenario` with the task that renews the lease, once that has started."""
+    state = SimpleNamespace(term=None, connectivity=Connectivity(), renew_lease=renew_lease)
+
+    async def run_driver(driver):
+        renewal = asyncio.create_task(driver.renew_lease(Coordinator(0.0)))
+        await asyncio.sleep(0)
+        await run_scenario(renewal)
+
+    with closing(state_driver.StateDriver(SimpleNamespace(state=state))) as driver:
+        asyncio.run(run_driver(driver))
+
+
+def test_lease_is_renewed_while_the_event_loop_is_busy(monkeypatch):
+    monkeypatch.setattr(state_driver, "STUCK_LOOP_TIMEOUT_S", math.inf, raising=False)
+    renewals = threading.Semaphore(0)
+
+    async def block_loop(_):
+        assert all(renewals.acquire(timeout=30) for _ in range(3))
+
+    run_with_renewals(lambda is_vacant: renewals.release(), block_loop)
+
+
+def test_lease_is_not_renewed_while_the_event_loop_is_stuck(monkeypatch):
+    monkeypatch.setattr(state_driver, "STUCK_LOOP_TIMEOUT_S", 0.1)
+    renewals = []
+
+    async def block_loop(_):
+        time.sleep(0.1)
+        renewals.clear()
+        time.sleep(0.5)
+        assert len(renewals) <= 1  # It may have been in flight.
+
+    run_with_renewals(lambda is_vacant: renewals.append(is_vacant), block_loop)
+
+
+def test_renewal_that_finds_a_successor_ends_the_term():
+    def renew_lease(is_vacant):
+        raise SupersededError("another coordinator has taken over")
+
+    with pytest.raises(SupersededError):
+        run_with_renewals(renew_lease, lambda renewal: renewal)
+
+
+def test_lease_is_kept_for_as_long_as_the_predecessors_workers_arrive():
+    monitor = ConnectivityMonitor(Connectivity(3000), 0)
+
+    assert not any(monitor.check_isolation(30 * time_s, 0, time_s) for time_s in range(40))
+    assert monitor.check_isolation(30 * 39, 0, 60)
+
+
+def test_workers_that_time_out_on_a_paused_coordinator_are_not_silent():
+    cluster = start_cluster(100, "abcd")
+    cluster.advance_time(60, step_s=1)
+    for worker_id in "abcd":
+        cluster.request_lease(worker_id, 3)
+    cluster.time_s += 8
+    cluster.send_event(events.Resumed, 8)
+
+    for worker_id in "abcd":
+        cluster.disconnect_worker(worker_id)
+    assert cluster.machine.count_workers() == (0, 0)
