@@ -18,6 +18,9 @@ repeated input. None joined the base rate, and all those inputs became suspects.
 - A message compares at most 16 suspects with 16 hosts. The checks for stalled writers visited all workers for each heartbeat of a store outage, and now do so once per tick.
   An isolation no longer updates the peers of all workers, and the departed workers and running canaries are indexed.
 
+**Result.** One run each, on five cores of a loaded machine. The 48 workers commit at 99% of the nominal rate from 25 s after the third loss. 3,000 light workers lost a third five times, once by resets and once
+silently with a takeover: both runs lost exactly those 5,000 workers, isolated no input, and had no wrong row. The 500 original workers that were spared stayed 100% busy.
+
 **What failed.**
 
 | Attempt | Result |

@@ -9,6 +9,11 @@ from pyroaring import BitMap
 
 from headrace.coordinator.attribution.canaries import TableCanaries
 from headrace.coordinator.attribution.records import CountedFailure, FailureRecord, PolicyContext
+from headrace.coordinator.attribution.summaries import (
+    FailureSummary,
+    SummarizedInputs,
+    summarize_failures,
+)
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput
 
 _MIN_FAILURE_COUNT = 2
@@ -32,6 +37,10 @@ _DECISIVE_TIMEOUT_S = 5.0
 # the inputs that have waited in vain stand for the others.
 _DECISIVE_ALLOWANCE_S, _DECISIVE_SHARE = 40.0, 0.05
 _MAX_RETRY_TIMEOUT_S = 150.0
+# A record has kilobytes of text. Further deferred inputs keep only a summary, and fail once more.
+MAX_DEFERRED_RECORD_COUNT = 10_000
+# Summarized inputs run again gradually, so that the stage holds about this many times as many.
+_MAX_HELD_FACTOR = 8
 
 
 class StageEvidence:
@@ -56,6 +65,10 @@ class StageEvidence:
         self._deferred: list[tuple[float, int]] = []
         # The same for hanging inputs that have yet to run beside the job's last inputs.
         self._deferred_hangs: list[tuple[float, int]] = []
+        # The deferred inputs beyond that heap, which are not `held`. The caller moves those of
+        # `overflow` there, once it has removed their records.
+        self.summarized = SummarizedInputs()
+        self.overflow: dict[int, FailureSummary] = {}
         self._is_ending = False
         # Inputs with enough failures. The closing ones await the results of the other retries.
         self._proven, self._closing, self._awaited = BitMap(), BitMap(), BitMap()
@@ -80,6 +93,11 @@ class StageEvidence:
         return self._refusal_counts.total() > _REFUSAL_INCREMENT
 
     def hold_input(self, report: FailedInput) -> None:
+        if report.position in self.summarized.positions:
+            [summary] = self.summarized.take_summaries(BitMap([report.position]))
+            record = self._context.records[report.position]
+            record.attempt_count += summary.attempt_count
+            record.first_failure = self.spec.name, summary.first_failure_s
         self._input_count += report.position not in self.held
         self.held.add(report.position)
         self._context.held.add(report.position)
@@ -126,6 +144,9 @@ class StageEvidence:
         return is_granted and is_refusal and not has_waited
 
     def record_outputs(self, positions: BitMap) -> None:
+        for summary in self.summarized.take_summaries(positions):
+            self.transient_counts |= Counter({summary.error_type: summary.counted_count})
+            self._granted_s = 0.0
         for position in positions & self.held:
             if counted := self._context.records[position].list_counted(self.spec.name):
                 self.transient_counts |= Counter([item.failure.error_type for item in counted])
@@ -136,7 +157,7 @@ class StageEvidence:
         position = record.report.position
         record.counted += (item,)
         counted = record.list_counted(self.spec.name)
-        first_s = min(earlier.start_s for earlier in counted)
+        first_s = record.find_first_failure_time(self.spec.name)
         is_early = record.lacks_timeout or item.start_s < first_s + self._outage_timeout_s
         record.lacks_timeout = False
         self.waiting.discard(position)
@@ -146,7 +167,11 @@ class StageEvidence:
             is_final_hang = self._is_ending and _has_recent_hang(counted, item.end_s)
             is_due_early = item.start_s < item.end_s and not is_final_hang
             heap = self._deferred_hangs if is_due_early else self._deferred
-            heapq.heappush(heap, (first_s, position))
+            is_plain_error = item.failure.kind == "error" and not record.failed_bytes
+            if is_plain_error and len(heap) >= MAX_DEFERRED_RECORD_COUNT:
+                self.overflow[position] = summarize_failures(record, counted, first_s)
+            else:
+                heapq.heappush(heap, (first_s, position))
         else:
             self._proven.add(position)
 
@@ -167,7 +192,7 @@ class StageEvidence:
         record.quota_timeout_s = timeout_s
         worker_s = context.scheduler.holder_count * (time_s - context.start_s)
         is_affordable = self._granted_s < _DECISIVE_ALLOWANCE_S + _DECISIVE_SHARE * worker_s
-        first_s = min((i.start_s for i in record.list_counted(self.spec.name)), default=math.inf)
+        first_s = record.find_first_failure_time(self.spec.name)
         is_decisive = time_s >= first_s + self._outage_timeout_s and self.needs_one_failure(record)
         record.lacks_timeout = is_affordable and not is_decisive
         if is_affordable and is_decisive:
@@ -194,6 +219,10 @@ class StageEvidence:
         """
         self._is_ending = is_ending = self._context.scheduler.is_ending
         self._outage_timeout_s = OUTAGE_TIMEOUT_S if has_work else MIN_OUTAGE_TIMEOUT_S
+        max_count = _MAX_HELD_FACTOR * MAX_DEFERRED_RECORD_COUNT - len(self.held)
+        if released := self.summarized.release_inputs(time_s - self._outage_timeout_s, max_count):
+            leases = self._context.leases
+            leases.requeue_positions(leases.select_unleased(released) - self._context.held)
         for heap, timeout_s in (
             (self._deferred, self._outage_timeout_s),
             (self._deferred_hangs, MIN_OUTAGE_TIMEOUT_S if is_ending else self._outage_timeout_s),
@@ -201,7 +230,7 @@ class StageEvidence:
             while heap and time_s >= heap[0][0] + timeout_s:
                 if (position := heapq.heappop(heap)[1]) in self.held:
                     counted = self._context.records[position].list_counted(self.spec.name)
-                    is_proven = not has_work and _has_recent_hang(counted, outcome_s)
+                    is_proven = counted and not has_work and _has_recent_hang(counted, outcome_s)
                     (self._proven if is_proven else self.waiting).add(position)
 
     def reject_proven_inputs(self, time_s: float) -> None:
@@ -218,7 +247,7 @@ class StageEvidence:
             positions, self._closing = self._closing & self.held, BitMap()
             for record in map(context.records.__getitem__, positions):
                 counted = record.list_counted(self.spec.name)
-                if self.transient_counts and not self._is_proven(record, counted):
+                if not counted or (self.transient_counts and not self._is_proven(record, counted)):
                     self.waiting.add(record.report.position)
                     continue
                 record.report.failure = failure = counted[-1].failure

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.escalation import Escalation
+from headrace.coordinator.attribution.evidence import StageEvidence
 from headrace.coordinator.attribution.losses import Death
 from headrace.coordinator.attribution.records import FailureRecord, PolicyContext
 from headrace.coordinator.attribution.rounds import StageRounds
@@ -149,6 +150,7 @@ class FailurePolicy:
         self.escalation.handle_tick(time_s)
         leases = self._context.leases
         failed = self._context.held | leases.exclusive | self._stalled
+        failed = failed.union(*(stage.inputs.summarized.positions for stage in self._stages))
         has_work = leases.is_open or not leases.outstanding <= failed
         if len(leases.outstanding) != self._outstanding_count:
             self._outstanding_count, self._outcome_s = len(leases.outstanding), time_s
@@ -159,6 +161,7 @@ class FailurePolicy:
     def take_rejected_records(self, time_s: float) -> list[FailureRecord]:
         """Return the records of the inputs that are due an error entry."""
         for stage in self._stages if self._context.held else ():
+            self._summarize_overflow(stage.inputs)
             stage.inputs.reject_proven_inputs(time_s)
         records, self._context.rejected = self._context.rejected, []
         return records
@@ -229,8 +232,18 @@ class FailurePolicy:
             pending.defer_tables(position, table_mask)
         self.start_turns(BitMap([position]))
 
+    def _summarize_overflow(self, inputs: StageEvidence) -> None:
+        if inputs.overflow:
+            summaries, inputs.overflow = inputs.overflow, {}
+            positions = BitMap(summaries) & inputs.held
+            self._forget_failures(positions)
+            for position in positions:
+                inputs.summarized.add_input(position, summaries[position])
+
     def _forget_failures(self, positions: BitMap) -> None:
         context = self._context
+        for stage in self._stages:
+            stage.inputs.summarized.take_summaries(positions)
         self.escalation.forget_positions(positions)
         self._stalled -= positions
         if positions := positions & context.recorded:

@@ -50,6 +50,8 @@ class FailureRecord(Struct, gc=False):
     is_retryable: bool = False
     # The failures that no executor, worker or outage of their stage can have caused.
     counted: tuple[CountedFailure, ...] = ()
+    # The stage and time of its first counted failure, if an earlier record of the input had that.
+    first_failure: tuple[str, float] | None = None
     # Its latest failures in a row whose executors may have been broken.
     unhealthy_count: int = 0
     # The start of its first timeout, if only a doubt about that executor kept it from counting.
@@ -73,6 +75,13 @@ class FailureRecord(Struct, gc=False):
 
     def list_counted(self, stage_name: str) -> list[CountedFailure]:
         return [item for item in self.counted if item.failure.stage == stage_name]
+
+    def find_first_failure_time(self, stage_name: str) -> float:
+        """Return the start of the input's first counted failure in the stage, or infinity."""
+        times_s = [item.start_s for item in self.list_counted(stage_name)]
+        if self.first_failure and self.first_failure[0] == stage_name:
+            times_s.append(self.first_failure[1])
+        return min(times_s, default=math.inf)
 
     def split_running_rows(self, failure: Failure) -> bool:
         """Separate the rows that were running at a crash. Return True if that replaces counting it.
