@@ -5,6 +5,7 @@ import importlib.util
 import opcode
 import sys
 from collections.abc import Callable, Iterable
+from itertools import accumulate
 from types import FrameType, ModuleType
 from typing import Any
 
@@ -54,10 +55,12 @@ def observe_references() -> None:
     def observe_event(event: str, arguments: tuple[Any, ...]) -> None:
         if event == "pickle.find_class":
             module_name, name = map(str, arguments)
-            pickled_module_names.add(module_name)
+            pickled_module_names.update(accumulate(module_name.split("."), "{}.{}".format))
             _add_reference((module_name, name.partition(".")[0]), sys._getframe().f_back)
         elif event == "import" and arguments[0] not in pickled_module_names:
             frame = sys._getframe().f_back
+            while frame and frame.f_code.co_filename.startswith("<frozen importlib"):
+                frame = frame.f_back
             if frame and _is_calling_import(frame):
                 _add_reference((arguments[0], ""), frame)
 
