@@ -18,13 +18,13 @@ from headrace.sources.manifest import open_manifest
 
 
 class WatchedTable:
-    def __init__(self, source, directory, **options):
-        self.spec = source.write_delta(directory / "table").build_job_spec(watch_s=1)
-        self.storage = RunStorage("job", self.spec, threading.Event(), **options)
+    def __init__(self, source, directory, *, watch_s=1, job_id="job", **options):
+        self.spec = source.write_delta(directory / "table").build_job_spec(watch_s=watch_s)
+        self.storage = RunStorage(job_id, self.spec, threading.Event(), **options)
         self.table = self.storage.open_table(0)
-        self.table.load_snapshot()
+        snapshot = self.table.load_snapshot()
         self.table.commit_progress()
-        self.live = BitMap(range(self.table.manifest.input_count))
+        self.live = BitMap(range(self.table.manifest.input_count)) - snapshot.outputs
 
     def poll(self):
         """Return the appended ids."""
@@ -47,8 +47,9 @@ class WatchedTable:
     def read_ids(self, positions):
         return [record.input_id for record in self.table.manifest.read_inputs(positions)]
 
-    def commit_inputs(self):
-        positions, self.live = self.live, BitMap()
+    def commit_inputs(self, positions=None):
+        positions = self.live if positions is None else positions
+        self.live = self.live - positions
         packed_ids = pack_input_ids(self.read_ids(positions))
         bundle = Bundle(
             bundle_id="b", positions=positions, packed_input_ids=packed_ids, files=[], schema=None
