@@ -20,6 +20,7 @@ from headrace.digests import (
 from headrace.protocol.messages.job import InputRecord
 from headrace.sources.columns import (
     JSON_COLUMN,
+    LISTING_COLUMNS,
     PICKLE_COLUMN,
     SIZE_COLUMN,
     VERSION_COLUMN,
@@ -217,7 +218,7 @@ class Block:
                         row.update(values)
                         for excluded_name in hidden_names:
                             row.pop(excluded_name, None)
-                elif name not in (*excluded_names, VERSION_COLUMN, SIZE_COLUMN):
+                elif name not in (*excluded_names, *LISTING_COLUMNS):
                     for row, value in zip(rows, _convert_column(column), strict=True):
                         if name not in row or not is_partition:
                             row[name] = value

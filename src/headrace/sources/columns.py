@@ -15,6 +15,9 @@ PICKLE_COLUMN = "__headrace_pickle"
 # Internal columns of sources that know the versions or the sizes of their inputs.
 VERSION_COLUMN = "__headrace_version"
 SIZE_COLUMN = "__headrace_size"
+WRITE_TIME_COLUMN = "__headrace_write_time"
+# With "uri", the fields of a `ListedFile`.
+LISTING_COLUMNS = (SIZE_COLUMN, VERSION_COLUMN, WRITE_TIME_COLUMN)
 
 
 class _MissingColumnError(ValueError):
@@ -83,7 +86,7 @@ def check_column_names(names: Sequence[str]) -> None:
     for name, count in Counter(names).items():
         if name and count > 1:
             raise ValueError(f"{count} columns are named {name!r}")
-        if name in (JSON_COLUMN, PICKLE_COLUMN, VERSION_COLUMN, SIZE_COLUMN):
+        if name in (JSON_COLUMN, PICKLE_COLUMN, *LISTING_COLUMNS):
             raise ValueError(f"the column name {name!r} is reserved")
 
 

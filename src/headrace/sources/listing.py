@@ -18,7 +18,7 @@ from headrace.sources.failures import translate_errors
 from headrace.sources.versions import (
     ListedFile,
     ObjectVersion,
-    build_version,
+    describe_info,
     describe_local_file,
     describe_object,
     get_version,
@@ -306,4 +306,4 @@ def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
             if is_file and (has_children or not info.size_bytes) and can_address_object(uri):
                 is_file = bool(_find_file(uri) if info.size_bytes else _find_regular_file(uri))
             if is_file:
-                yield describe_object(uri, build_version(info))
+                yield describe_info(uri, info)

@@ -17,8 +17,8 @@ from headrace.protocol.messages.source import (
     Selection,
 )
 from headrace.sources.columns import (
+    LISTING_COLUMNS,
     PICKLE_COLUMN,
-    SIZE_COLUMN,
     VERSION_COLUMN,
 )
 from headrace.sources.delimited import BATCH_ROW_COUNT
@@ -69,9 +69,14 @@ def refine_listing(listing: Fragment, spool: Spool, stamps: FileStamps) -> Fragm
 
     def list_files() -> Iterator[ListedFile]:
         for batch in listing.iterate_batches(listing.row_groups, None):
-            yield from map(ListedFile, *(column.to_pylist() for column in batch.columns))
+            yield from iterate_listed_files(batch)
 
     return _spool_listing(listing.name, list_files, spool, stamps)
+
+
+def iterate_listed_files(batch: pa.RecordBatch) -> Iterator[ListedFile]:
+    """`batch` has rows of the fragment of a `FileSource`."""
+    return map(ListedFile, *(batch[name].to_pylist() for name in ("uri", *LISTING_COLUMNS)))
 
 
 def _select_inputs(fragments: list[Fragment], selection: Selection) -> list[Fragment]:
@@ -88,8 +93,9 @@ def _spool_listing(
         return (file.uri for file in list_files())
 
     def refine_files() -> Iterator[ListedFile]:
-        for uri, size_bytes, version in list_files():
-            yield ListedFile(uri, size_bytes, stamps.refine_version(uri, version, list_uris))
+        for uri, size_bytes, version, write_time_ns in list_files():
+            version = stamps.refine_version(uri, version, list_uris)
+            yield ListedFile(uri, size_bytes, version, write_time_ns)
         stamps.save_entries()
 
     return build_spooled_fragment(pattern, _build_listing_batches(refine_files()), None, spool)
@@ -97,4 +103,4 @@ def _spool_listing(
 
 def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBatch]:
     while columns := list(zip(*islice(files, BATCH_ROW_COUNT), strict=True)):
-        yield pa.record_batch(list(map(pa.array, columns)), ["uri", SIZE_COLUMN, VERSION_COLUMN])
+        yield pa.record_batch(list(map(pa.array, columns)), ["uri", *LISTING_COLUMNS])

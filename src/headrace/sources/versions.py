@@ -29,22 +29,29 @@ class ListedFile(NamedTuple):
     """A file as a listing shows it. `version` is the same for a copy that preserves times.
 
     Both `size_bytes` and `version` are empty if they would have needed a request of their own.
+    `write_time_ns` is the time of the last write, which no copy preserves, or 0 if it is unknown.
     """
 
     uri: str
     size_bytes: int = 0
     version: str = ""
+    write_time_ns: int = 0
 
 
 def describe_local_file(path: str) -> ListedFile:
     status = os.stat(path)
-    return ListedFile(path, status.st_size, f"{status.st_size}-{status.st_mtime_ns}")
+    version = f"{status.st_size}-{status.st_mtime_ns}"
+    return ListedFile(path, status.st_size, version, status.st_ctime_ns)
 
 
-def describe_object(uri: str, version: ObjectVersion) -> ListedFile:
+def describe_object(uri: str, version: ObjectVersion, write_time_ns: int = 0) -> ListedFile:
     # Some services quote an ETag in a header and not in a listing.
     etag = version.tag.strip('"')
-    return ListedFile(uri, version.size_bytes, f"{version.size_bytes}-{etag}")
+    return ListedFile(uri, version.size_bytes, f"{version.size_bytes}-{etag}", write_time_ns)
+
+
+def describe_info(uri: str, info: ObjectInfo) -> ListedFile:
+    return describe_object(uri, build_version(info), int(info.modified_s * 1e9))
 
 
 def build_version(info: ObjectInfo) -> ObjectVersion:

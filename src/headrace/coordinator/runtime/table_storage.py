@@ -32,6 +32,7 @@ from headrace.protocol.messages.scan import ScanResult
 from headrace.protocol.messages.source import ResultSource
 from headrace.protocol.truncation import OMITTED_URI
 from headrace.sources.manifest import Manifest
+from headrace.sources.rewrites import RewriteDetector, invalidate_version
 from headrace.sources.unique_keys import find_key_duplicates
 from headrace.sources.watching import list_current_ids
 from headrace.storage.reachability import DigestCache
@@ -109,6 +110,7 @@ class TableStorage:
         self._extender = ManifestExtender(self.manifest, self.committer, self._scratch_directory)
         self._retries = ErrorRetries(self.committer.read_error_rows)
         self._versions = VersionCache(self._inputs)
+        self._rewrites = RewriteDetector(spec, manifest)
         self.replay_inputs = ReplayInputs(
             spec, self.manifest, self.committer, self.store, context.digests
         )
@@ -227,6 +229,7 @@ class TableStorage:
 
     def load_versions(self, positions: BitMap) -> None:
         self._versions.load_versions(positions)
+        self._rewrites.record_lease(positions)
 
     def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
         """Commit, and return `commit.errors` as they were stored."""
@@ -241,6 +244,9 @@ class TableStorage:
         positions = BitMap(entry.position for entry in errors)
         positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
         versions = dict(zip(positions, self._versions.take_versions(positions), strict=True))
+        rewritten_positions = self._rewrites.find_rewritten_positions(positions)
+        for position in rewritten_positions:
+            versions[position] = invalidate_version(versions[position])
         is_final = commit.is_final and not self._withdrawn_ids
         if commit.bundles or is_final:
             self._check_declaration()
@@ -319,6 +325,7 @@ class TableStorage:
         """Raise `TableError` if an input has lost its outcome during the job."""
         progress = self._audit_manifest()
         valid_positions = (progress.outputs | progress.errors) - progress.stale
+        valid_positions |= self._rewrites.rewritten_positions
         if lost_count := len(self.committer.finished_positions - valid_positions):
             raise TableError(
                 f"another program changed or overwrote the outcomes of {lost_count} inputs in "
