@@ -32,11 +32,16 @@ class _Group(NamedTuple):
 
 
 class TableCanaries:
-    """`outputs` are the positions that this job or an earlier one has committed to one table."""
+    """`outputs` are the positions that this job or an earlier one has committed to one table.
+
+    Attributes:
+        prefers_newest: The objects of older outputs may have been deleted.
+    """
 
     def __init__(self, table_index: int, earlier_outputs: BitMap) -> None:
         self.table_mask = 1 << table_index
         self.outputs = earlier_outputs.copy()
+        self.prefers_newest = False
         # The row counts and positions of recent outputs with rows, which have passed every stage.
         self._recent_outputs: deque[tuple[int, int]] = deque(maxlen=_RECENT_OUTPUT_COUNT)
         self._random = Random(0)
@@ -59,8 +64,9 @@ class TableCanaries:
 
     def select_canaries(self, count: int, fallback: BitMap) -> BitMap:
         """Return up to `count` random outputs: the smallest recent ones, or else of `fallback`."""
-        smallest = sorted(self._recent_outputs)[: 2 * count]
-        candidates = BitMap(position for _, position in smallest) or fallback
+        recent = list(self._recent_outputs)
+        preferred = recent[-count:] if self.prefers_newest else sorted(recent)[: 2 * count]
+        candidates = BitMap(position for _, position in preferred) or fallback
         ranks = self._random.sample(range(len(candidates)), min(count, len(candidates)))
         return BitMap(candidates[rank] for rank in ranks)
 
@@ -130,6 +136,7 @@ class CanarySearch:
     def select_canaries(self, count: int) -> BitMap:
         """Return `count` canaries or, during the search, as many as it has tried."""
         canaries = self._canaries
+        self._reaching &= canaries.outputs
         if self.is_running:
             count = min(max(count, len(self._unreaching)), _MAX_GROUP_COUNT)
         positions = canaries.select_canaries(count, self._reaching)

@@ -173,14 +173,13 @@ class FailurePolicy:
 
     def find_stage_fault(self, time_s: float, *, has_timeout: bool = True) -> str | None:
         """Return why the job must stop. Without `has_timeout` it outlasts any outage of a stage."""
+        self._context.is_watching = not has_timeout
         stages = [stage for stage in self._stages if stage.has_undecided_inputs]
         # An input that is held in one stage may yet become a canary for another.
         is_exhausted = all(stage.has_exhausted_probes for stage in stages)
         # The inputs of a later stage have passed the earlier ones.
         for stage in reversed(stages):
-            if fault := stage.find_fault(
-                time_s, are_probes_exhausted=is_exhausted, has_timeout=has_timeout
-            ):
+            if fault := stage.find_fault(time_s, are_probes_exhausted=is_exhausted):
                 return fault
         return None
 

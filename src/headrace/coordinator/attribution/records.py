@@ -134,6 +134,8 @@ class PolicyContext:
     retries_errors: bool
     # The tables whose `max_error_rate=1` asks for entries even if a stage has never succeeded.
     tolerant_mask: int
+    # The job has `watch_s`: it outlasts any outage, and may gain inputs at any time.
+    is_watching: bool = False
     start_s: float
     # Whether a worker of another job could run a stage.
     has_spare_worker: Callable[[StageSpec], bool]

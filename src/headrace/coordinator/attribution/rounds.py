@@ -24,6 +24,7 @@ from headrace.protocol.messages.failure import (
     OUTAGE_TIMEOUT_S,
     Failure,
 )
+from headrace.storage.failures import ObjectNotFoundError
 
 _CANARY_COUNT = 3
 _RECENT_SUCCESS_S = 5.0
@@ -42,6 +43,7 @@ _SHARE_MOVE_DELAY_S = 5.0
 _MAX_EXCHANGED_COUNT, _EXCHANGE_DELAY_S = 2, 60.0
 # The job stops if an input has failed this often, because canaries keep failing after it.
 _MAX_ATTEMPT_COUNT = 1000
+_MISSING_ERROR_TYPES = {ObjectNotFoundError.__name__, FileNotFoundError.__name__}
 
 
 class StageRounds:
@@ -101,6 +103,8 @@ class StageRounds:
         # Inputs that run again without a check.
         self._immediate = BitMap()
         self._probe, self._sample = BitMap(), BitMap()
+        # No sample of a watching job has been drawn from this position or a later one.
+        self._unsampled_start = 0
         # The inputs that have failed in healthy executors since the latest successful call.
         self._refused, self._last_failure_s = BitMap(), -math.inf
         # The probes that have failed since the stage was last seen to work.
@@ -135,6 +139,10 @@ class StageRounds:
         return not (self._exempt and self.inputs.held <= self._exempt)
 
     @property
+    def _accepts_all_errors(self) -> bool:
+        return not self.inputs.table_mask & ~self._context.tolerant_mask
+
+    @property
     def _is_probing(self) -> bool:
         return self._probe.intersect(self._context.leases.leased)
 
@@ -151,7 +159,7 @@ class StageRounds:
         self.inputs.hold_input(report)
         is_retry = bool(context.select_retries(BitMap([position])))
         is_hopeless = record.attempt_count > _MAX_ATTEMPT_COUNT
-        if is_hopeless and not is_retry:
+        if is_hopeless and not (is_retry or context.is_watching):
             self._fault = (
                 f"input {report.input_id!r} has failed {_MAX_ATTEMPT_COUNT} times in stage "
                 f"{self.spec.name!r}, but so have valid inputs: {failure.format_error()}"
@@ -192,6 +200,8 @@ class StageRounds:
         self._failed_probes, self._stop_deadline_s = [], time_s + OUTAGE_TIMEOUT_S
         # Their calls may have been at any time of the run, and on any worker.
         self.breaker.record_success("", self._context.start_s)
+        if self._context.is_watching and self._sample.intersect(positions):
+            self.breaker.next_check_s = min(self.breaker.next_check_s, time_s)
         if self._probe.intersect(positions):
             self.breaker.record_success("", time_s)
             self.breaker.next_check_s = time_s
@@ -225,9 +235,7 @@ class StageRounds:
         ):
             self._stop_deadline_s += elapsed_s
 
-    def find_fault(
-        self, time_s: float, *, are_probes_exhausted: bool, has_timeout: bool = True
-    ) -> str | None:
+    def find_fault(self, time_s: float, *, are_probes_exhausted: bool) -> str | None:
         """Return why the job must stop, if the stage has been down for too long."""
         context, name, error = self._context, self.spec.name, self.last_failure.format_error()
         is_down = time_s >= self.breaker.open_since_s + _EXCHANGE_DELAY_S
@@ -243,9 +251,8 @@ class StageRounds:
             is_overdue |= time_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
         if not (is_overdue or are_probes_exhausted):
             return self._fault
-        accepts_all_errors = not self.inputs.table_mask & ~context.tolerant_mask
-        if not has_only_retries and not (accepts_all_errors and self._failed_probes):
-            if not has_timeout and (is_overdue or not self._is_proven):
+        if not has_only_retries and not (self._accepts_all_errors and self._failed_probes):
+            if context.is_watching:
                 return self._fault
             if is_overdue:
                 if self._has_pending_success(time_s):
@@ -264,7 +271,7 @@ class StageRounds:
                 )
             if len(self.inputs.held) >= URGENT_FAILURE_COUNT:
                 return self._fault  # So many failures in a row are more likely an outage.
-        outstanding = context.leases.outstanding
+        outstanding = context.leases.outstanding.copy()
         self._exempt = context.select_retries(outstanding) if has_only_retries else outstanding
         self._set_state("closed", time_s)
         self._resolve_failures(self._check_count, is_stage_up=False)
@@ -311,6 +318,9 @@ class StageRounds:
     def _record_evidence(self, failure: Failure, time_s: float) -> None:
         self.last_failure = failure
         self._failed_ids.add(failure.worker_id)
+        self._record_success(failure, time_s)
+
+    def _record_success(self, failure: Failure, time_s: float) -> None:
         if failure.success_age_s is not None:
             self.breaker.record_success(failure.worker_id, time_s - failure.success_age_s)
 
@@ -420,7 +430,10 @@ class StageRounds:
             if result != "lost":
                 has_reached = self._has_passed(result) or self._is_refusal(result)
                 search.record_result(position, has_reached=has_reached)
-        canary_state = self._evaluate_canaries(worker_id, list(results.values()), time_s)
+        evidence = list(results.values())
+        if context.is_watching:
+            evidence = self._revise_results(results, time_s)
+        canary_state = self._evaluate_canaries(worker_id, evidence, time_s)
         if canary_state is None and self._has_moved and self.last_failure.may_be_outage:
             # A row that has both passed and failed shows random refusals, as a canary would.
             self.inputs.record_refusals({self.last_failure.error_type})
@@ -450,6 +463,36 @@ class StageRounds:
             self._start_probe(holder_id, time_s)
         elif state != "open":
             self._start_round(self.inputs.select_round(), time_s, "" if canary_state else holder_id)
+        elif context.is_watching:  # The objects of the canaries may have been deleted.
+            self._lease_sample(holder_id)
+
+    def _revise_results(
+        self, results: dict[int, CanaryResult], time_s: float
+    ) -> list[CanaryResult]:
+        """Return the evidence of a watching job's check, whose canaries' objects may be deleted.
+
+        A refusal does not show an outage if the worker has processed an input since the last check.
+        """
+        revised: list[CanaryResult] = []
+        for position, result in results.items():
+            self.inputs.canaries.prefers_newest |= isinstance(result, Failure)
+            if not (isinstance(result, Failure) and self._is_refusal(result)):
+                revised.append(result)
+                continue
+            self._record_success(result, time_s)
+            age_s = math.inf if result.success_age_s is None else result.success_age_s
+            has_succeeded = time_s - age_s > self._last_check_s
+            is_missing = result.error_type in _MISSING_ERROR_TYPES
+            if is_missing and result.kind == "invalid":  # The store has other objects.
+                revised.append("done")
+            elif not has_succeeded or not (is_missing or self.breaker.state != "closed"):
+                revised.append(result)
+                continue
+            elif not is_missing:  # It may also be that only some calls succeed.
+                revised += [result, "done"]
+            if len(self.inputs.canaries.outputs) > 1:
+                self.inputs.canaries.remove_inputs(BitMap([position]))
+        return revised
 
     def _move_share_if_due(self, time_s: float) -> None:
         """Under `max_concurrency`, a stage that seems down may only be broken on its one worker."""
@@ -477,6 +520,8 @@ class StageRounds:
             return None
         error_types = {failure.error_type for failure in refusals.values()}
         # An outage counts once, however long it lasts.
+        if self._context.is_watching:
+            error_types -= _MISSING_ERROR_TYPES
         if self.breaker.state != "open" or error_types - self.inputs.transient_counts.keys():
             self.inputs.record_refusals(error_types)
         self._failed_probes.clear()
@@ -595,8 +640,19 @@ class StageRounds:
             position = min(waiting, key=lambda key: (counts[key], -records[key].unhealthy_count))
             self._probe = BitMap([position])
             self._escalation.retry_inputs(self.inputs, self._probe, worker_id, "probe", time_s)
+        self._lease_sample(worker_id)
+
+    def _lease_sample(self, worker_id: str) -> None:
+        """A watching job waits for a success, so it goes on to other inputs, the newest first."""
+        context, available = self._context, self._context.leases.available
+        is_renewed = context.is_watching and not self._accepts_all_errors
+        is_running = (self._sample - context.held).intersect(context.leases.leased)
+        if is_renewed and available and not is_running:
+            appended = available[available.range_cardinality(0, self._unsampled_start) :]
+            self._sample = context.leases.select_sample(_SAMPLE_COUNT) | appended[-_SAMPLE_COUNT:]
+            self._unsampled_start = max(self._unsampled_start, available.max() + 1)
         if sample := self._select_sample():
-            self._context.scheduler.retry_inputs(worker_id, sample, "urgent")
+            context.scheduler.retry_inputs(worker_id, sample, "urgent")
 
     def _start_round(self, positions: BitMap, time_s: float, worker_id: str | None = None) -> None:
         if positions and (worker_id := worker_id or self._select_worker(positions.min())):
