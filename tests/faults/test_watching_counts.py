@@ -9,10 +9,6 @@ from tests.support.watching import build_pipeline, wait_for_texts, wait_until
 pytestmark = pytest.mark.slow
 
 
-class CountMismatchError(AssertionError):
-    """The expected failure, unlike a timeout of `wait_until`."""
-
-
 def write_manifest(directory, file_name):
     (directory / "partial").write_text(f"id,uri\na,{file_name}\n")
     (directory / "partial").replace(directory / "manifest.csv")
@@ -33,11 +29,9 @@ def check_counts(job):
     job.cancel()
     for table in status.tables.values():
         total = table.committed_count + table.error_count + table.skipped_count
-        if total != status.input_count:
-            raise CountMismatchError(f"input_count={status.input_count}, but {table}")
+        assert total == status.input_count, table
 
 
-@pytest.mark.xfail(strict=False, raises=CountMismatchError, reason="only the job counts it")
 def test_superseded_version_counts_in_each_table(cluster, tmp_path):
     table_uris = [str(tmp_path / name) for name in ("left", "right")]
     write_manifest(tmp_path, "missing")
@@ -52,7 +46,6 @@ def test_superseded_version_counts_in_each_table(cluster, tmp_path):
     check_counts(job)
 
 
-@pytest.mark.xfail(strict=False, raises=CountMismatchError, reason="a new run lists each id once")
 def test_replaced_version_counts_as_an_input_after_a_takeover(cluster, tmp_path):
     table_uri = str(tmp_path / "watched")
     write_manifest(tmp_path, "first")

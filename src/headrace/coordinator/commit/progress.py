@@ -67,6 +67,11 @@ class TableProgress:
     def outcome_count(self) -> int:
         return self.committed_count + self.error_count
 
+    @property
+    def unlisted_count(self) -> int:
+        """At least so many of the job's outcomes are for versions that the manifest lacks."""
+        return max(-self._skipped_count, 0)
+
     def add_extension(self, extension: ManifestExtension) -> BitMap:
         """Count the appended inputs, and return those that the job must process."""
         positions = extension.list_positions()
@@ -138,6 +143,9 @@ class JobProgress:
         self._job_start_s = start_time_s - max(snapshot.elapsed_s for snapshot in snapshots)
         self.statistics = RunStatistics(spec.stages, self._job_start_s, start_time_s)
         self._tables = tables
+        self._is_watching = spec.watch_s is not None
+        # A watching job never appends the versions that it has committed before this run.
+        self._unlisted_count = max(t.unlisted_count for t in tables) if self._is_watching else 0
         # The inputs that the job has given an entry in any table.
         self._failed = unite_positions(snapshot.job_errors for snapshot in snapshots)
         remaining = unite_positions(table.remaining for table in tables)
@@ -183,20 +191,23 @@ class JobProgress:
         bottleneck = ""
         if not status.is_waiting and status.state != "failed":
             bottleneck = self.statistics.describe_bottleneck(is_final=status.has_ended)
+        input_count = self.input_count + self._unlisted_count
         tables = [table.get_status() for table in self._tables]
+        if self._is_watching:
+            tables = [_count_other_inputs_as_skipped(table, input_count) for table in tables]
         remaining = unite_positions(table.remaining for table in self._tables)
         remaining_count = len(remaining)
         unfinished_count = len(
             remaining.union(BitMap(), *(item.postponed for item in self._tables))
         )
         duplicate_count = min(table.duplicate_count for table in tables)
-        finished_count = self.input_count - unfinished_count - duplicate_count
+        finished_count = input_count - unfinished_count - duplicate_count
         recent_errors = [entry for table in tables for entry in table.recent_errors]
         recent_errors.sort(key=lambda entry: entry.failure_time_s or 0)
         return replace(
             status,
             table_statuses=dict(zip(status.table_statuses, tables, strict=True)),
-            input_count=self.input_count,
+            input_count=input_count,
             committed_count=self.outcome_count - self.error_count,
             error_count=self.error_count,
             changed_count=max(table.changed_count for table in tables),
@@ -227,6 +238,12 @@ def apply_totals(status: JobStatus, totals: dict[int, tuple[int, int, int]]) -> 
     status = _add_outcomes(status, *min(added_counts, key=sum, default=(0, 0)))
     row_count = sum(table.row_count for table in tables.values())
     return replace(status, table_statuses=tables, row_count=row_count)
+
+
+def _count_other_inputs_as_skipped(table: TableStatus, input_count: int) -> TableStatus:
+    """They include the versions that were superseded before their commit."""
+    counted = table.committed_count + table.error_count + table.duplicate_count
+    return replace(table, skipped_count=max(input_count - counted - table.remaining_count, 0))
 
 
 def _add_outcomes(status: _Status, committed_count: int, error_count: int) -> _Status:
