@@ -13,13 +13,13 @@ from tests.media.test_timestamps import (
     find_last_markers,
     list_times,
 )
-from tests.support.media_files import open_output
+from tests.support.media_files import build_noise, encode_video, open_output
 
 DURATION_S = 40
 encode_source = functools.cache(encode_markers)
 
 
-def remove_ranges(data, container_format, removed_ranges_s):
+def remove_ranges(data, container_format, removed_ranges_s, options=None):
     """Do what FFmpeg's concat demuxer does for `outpoint` and `inpoint`.
 
     A part starts at the keyframe before its start, and earlier packets get the DTS of the cut.
@@ -28,7 +28,7 @@ def remove_ranges(data, container_format, removed_ranges_s):
     file, last_dts, shift_s, streams = io.BytesIO(), {}, 0, None
     # Only Matroska and FLV allow equal timestamps.
     min_step_s = {"mp4": 1 / 12_800, "mpegts": 1 / 12_800}.get(container_format, 0)
-    with open_output(file, container_format) as container:
+    with open_output(file, container_format, options) as container:
         for start_s, end_s in zip(bounds_s[::2], bounds_s[1::2], strict=True):
             with av.open(io.BytesIO(data)) as source:
                 streams = streams or list(map(container.add_stream_from_template, source.streams))
@@ -79,3 +79,24 @@ def test_late_frame_before_a_keyframe_is_no_cut(index, shift_s):
     data = encode_with_late_frames("matroska", [index], shift_s, b_frame_count=2)
 
     assert list_times(data) == pytest.approx([index / 25 for index in range(100)])
+
+
+@pytest.mark.parametrize("b_frame_count", [0, 3])
+def test_times_after_cuts_hold_with_several_audio_frames_per_pes_packet(b_frame_count):
+    source = encode_source("mp4", DURATION_S, b_frame_count=b_frame_count)
+    ranges_s = [(4 * index + 1.3, 4 * index + 2.9) for index in range(5)]
+
+    data = remove_ranges(source, "mpegts", ranges_s, options={"max_delay": "700000"})
+
+    assert find_last_markers(data) == pytest.approx((31, 31), abs=0.13)
+
+
+@pytest.mark.parametrize("codec", ["mpeg4", "mpeg2video"])
+def test_times_after_cuts_at_open_gops_are_the_declared_ones(codec):
+    attributes = {"max_b_frames": 2, "gop_size": 24, "options": {"sc_threshold": "1000000000"}}
+    source = encode_video(build_noise(500, 16, 16), codec=codec, codec_attributes=attributes)
+    ranges_s = [(3 * index + 1.2, 3 * index + 2.4) for index in range(5)]
+
+    times_s = list_times(remove_ranges(source, "matroska", ranges_s))
+
+    assert times_s[-1] == pytest.approx(499 / 25 - 6)

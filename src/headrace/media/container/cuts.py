@@ -3,8 +3,13 @@
 import collections
 import itertools
 import math
+from collections.abc import Iterable, Iterator
 from typing import Any
 
+import av
+from av.video.frame import PictureType
+
+from headrace.media.container.restarts import MAX_LOOKAHEAD_PACKETS
 from headrace.media.container.streams import OpenStream
 
 MAX_REORDER_DEPTH = 16
@@ -27,6 +32,7 @@ class CutTracker:
         self._is_enabled = source.stream.type == "video" and source.format_name != "mpeg"
         self._recent_pts = collections.deque[int](maxlen=MAX_REORDER_DEPTH + 2)
         self._overlap = (math.inf, -math.inf)
+        self._follows_b_frame = False
 
     def record_restart(self) -> None:
         """Record that the demuxer has shifted timestamps, after which an overlap may be a join."""
@@ -39,7 +45,11 @@ class CutTracker:
         recent_pts, depth = self._recent_pts, self._decoder.reorder_depth
         # A step back to the first frame of all is a join.
         has_history = 0 < depth < len(recent_pts) - 1
-        if frame.key_frame and has_history and recent_pts[0] < pts <= recent_pts[-1]:
+        # The leading B-frames of an open GOP are shown before its keyframe.
+        is_b_frame = frame.pict_type == PictureType.B
+        may_start = frame.key_frame or (is_b_frame and not self._follows_b_frame)
+        self._follows_b_frame = is_b_frame
+        if may_start and has_history and recent_pts[0] < pts <= recent_pts[-1]:
             *earlier_pts, start_pts = list(recent_pts)[:-depth]
             # Frames that are further ahead than any B-frames explain have wrong timestamps.
             intervals = (b - a for a, b in itertools.pairwise([*earlier_pts, start_pts]))
@@ -55,3 +65,34 @@ class CutTracker:
         )
         recent_pts.append(pts)
         return False
+
+
+def limit_audio_timestamps(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.Packet[Any]"]:
+    """Limit the audio timestamps that FFmpeg extrapolates in a PES packet to that of the next.
+
+    The PES packets between a cut's keyframe and the cut all have the time of the cut. That is no
+    restart, because no declared timestamp steps back. Only a declared one has a `pos`.
+    """
+    held_packets = collections.deque["av.Packet[Any]"]()
+    # By stream, the first DTS, and the packets of the last PES packet with its DTS.
+    first_dts: dict[int, int] = {}
+    units: dict[int, tuple[int, list[av.Packet[Any]]]] = {}
+    for packet in packets:
+        if (dts := packet.dts) is not None and packet.stream.type == "audio":
+            unit_dts, unit = units.get(index := packet.stream_index, (dts, []))
+            if packet.pos is None:
+                unit.append(packet)
+            else:
+                is_continuous = first_dts.setdefault(index, dts) < dts >= unit_dts
+                for earlier in unit if is_continuous else ():
+                    earlier.pts = earlier.dts = min(earlier.dts or 0, dts)
+                units[index] = dts, []
+        held_packets.append(packet)
+        while held_packets:
+            unit = units.get(held_packets[0].stream_index, (0, []))[1]
+            if unit and unit[0] is held_packets[0]:
+                if len(held_packets) <= MAX_LOOKAHEAD_PACKETS:
+                    break
+                del unit[0]
+            yield held_packets.popleft()
+    yield from held_packets

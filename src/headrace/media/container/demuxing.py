@@ -8,6 +8,7 @@ from typing import Any
 import av
 from av.stream import Discard
 
+from headrace.media.container.cuts import limit_audio_timestamps
 from headrace.media.container.files import search_file
 from headrace.media.container.misplaced_timestamps import repair_timestamps
 from headrace.media.container.restarts import remove_restarts
@@ -27,6 +28,8 @@ def demux_stream(
         packets = demux_program(source, on_error)
         if source.stream.type == "video":
             packets = repair_timestamps(packets, source)
+        if source.format_name == "mpegts":
+            packets = limit_audio_timestamps(packets)
         packets = remove_restarts(packets, on_restart)
         return (packet for packet in packets if packet.stream_index == source.stream.index)
     if source.format_name == "ivf":

@@ -78,7 +78,8 @@ class FrameClock(StreamClock):
                 held_frame = None
             is_in_overlap = self.cuts.is_in_overlap(frame)
             declared_s = self._read_declared_time(frame)
-            if is_in_overlap and (declared_s or 0) + self._timeline.offset_s <= self._time_s:
+            lead_s = (declared_s or 0) + self._timeline.offset_s - self._time_s
+            if is_in_overlap and lead_s < self.tick_s / 2:
                 yield frame, self._time_s
             elif declared_s is not None and self._measure_gap(declared_s) > MAX_JITTER_S:
                 held_frame, held_s = frame, declared_s
