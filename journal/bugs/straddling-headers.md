@@ -17,6 +17,7 @@ A muxer that follows the standard, and drops one frame just before such a pictur
 |---|---|
 | Identifiers and dates of Matroska, Ogg and MXF | The muxer's `bitexact` flag |
 | x265, if a picture is one CTU wide. `asm=0`, `cutree=0` and `aq-mode=0` did not help | A smaller CTU |
+| x265 also writes beyond its buffers for pictures narrower than 64 pixels, as `MALLOC_CHECK_` shows, which can abort pytest | They are refused |
 | The slice threads of MJPEG; the date of an ICC profile | One thread; zeros |
 
 Under root, SVT-AV1 also gave its caller `SCHED_FIFO`, which `encode_video` now undoes. The shorter ASF header of `bitexact` moved a test's offsets, which exposed [another bug](skipped-packets.md).

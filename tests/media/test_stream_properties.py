@@ -189,7 +189,7 @@ def test_segment_after_a_join_of_open_gops_has_the_indices_of_a_full_decode(
     options = {"x264-params": parameters, "x265-params": f"log-level=none:pools=none:{parameters}"}
     key = f"{codec[3:]}-params"
     data = encode_video(
-        build_noise(150, 16, 32), codec=codec, codec_attributes={"options": {key: options[key]}}
+        build_noise(150), codec=codec, codec_attributes={"options": {key: options[key]}}
     )
     data = copy_packets(data, container_format, remove_gop)
     expected_rows = list(VideoDecoder()({"data": data}))[-5:]

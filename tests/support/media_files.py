@@ -61,7 +61,8 @@ def make_encoder_deterministic(stream):
         # The AVX-512 code of its rate control reads uninitialized memory.
         stream.cctx.options = {**stream.cctx.options, "x264opts": "cpu-independent=1"}
     elif stream.cctx.name == "libx265":
-        # So do its search for the weights of a prediction, and any picture that is one CTU wide.
+        assert stream.cctx.width >= 64, "x265 writes beyond its buffers for narrower pictures"
+        # It reads uninitialized memory to search for weights, and if a picture is one CTU wide.
         ctu_size = max(size for size in (16, 32, 64) if size < stream.cctx.width)
         ctu_size = min(ctu_size, 1 << stream.cctx.height.bit_length() - 1)
         parameters = stream.cctx.options.get("x265-params", "log-level=none")

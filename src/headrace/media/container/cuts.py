@@ -78,7 +78,7 @@ def limit_audio_timestamps(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.
     first_dts: dict[int, int] = {}
     units: dict[int, tuple[int, list[av.Packet[Any]]]] = {}
     for packet in packets:
-        if (dts := packet.dts) is not None and packet.stream.type == "audio":
+        if (dts := packet.dts) is not None and packet.stream and packet.stream.type == "audio":
             unit_dts, unit = units.get(index := packet.stream_index, (dts, []))
             if packet.pos is None:
                 unit.append(packet)
