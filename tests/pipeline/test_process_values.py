@@ -15,3 +15,12 @@ def test_only_a_reading_of_the_clock_is_a_process_value(monkeypatch, value, expe
     monkeypatch.setattr(time, "monotonic", lambda: value)
 
     assert is_process_value(value) == expected
+
+
+@pytest.mark.parametrize("value", [0.5, 10_000_000])
+def test_setting_is_no_process_value_after_a_suspension(monkeypatch, value):
+    boot_time_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+    monkeypatch.setattr(time, "clock_gettime", lambda _: boot_time_s + 3600)
+    monkeypatch.setattr(time, "monotonic", lambda: 60.0)
+
+    assert not is_process_value(value)

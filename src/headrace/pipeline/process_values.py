@@ -36,7 +36,10 @@ def is_process_value(value: object) -> bool:
     elif isinstance(value, datetime.date):
         return datetime.date.fromtimestamp(time.time() - age_s) <= value <= datetime.date.today()
     elif isinstance(value, int | float) and 0 < value < 2**63:
-        ages_s = [time.time() - value, time.time() - value / 1e9, time.monotonic() - value / 1e9]
+        ages_s = [time.time() - value, time.time() - value / 1e9]
+        # After a suspension, `age_s` can exceed the monotonic clock, which would admit any number.
+        if isinstance(value, int) and value >= 10**9:
+            ages_s.append(time.monotonic() - value / 1e9)
         # A clock counts nanoseconds. A setting has fewer digits, and a computed value has more.
         if round(value, 4) != value == round(value, 9):
             ages_s.append(time.monotonic() - value)
