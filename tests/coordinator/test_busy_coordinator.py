@@ -14,7 +14,8 @@ from headrace.coordinator.connectivity import Connectivity, ConnectivityMonitor
 from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.runtime import state_driver
 from headrace.coordinator.runtime.fenced_state import SupersededError
-from tests.support.coordinator_harness import start_cluster
+from headrace.protocol.messages import control
+from tests.support.coordinator_harness import RUN_ID, start_cluster
 
 
 @pytest.fixture(autouse=True)
@@ -73,7 +74,7 @@ def test_lease_is_kept_for_as_long_as_the_predecessors_workers_arrive():
     assert monitor.check_isolation(30 * 39, 0, 60)
 
 
-def test_workers_that_time_out_on_a_paused_coordinator_are_not_silent():
+def disconnect_workers_after_pause():
     cluster = start_cluster(100, "abcd")
     cluster.advance_time(60, step_s=1)
     for worker_id in "abcd":
@@ -83,4 +84,22 @@ def test_workers_that_time_out_on_a_paused_coordinator_are_not_silent():
 
     for worker_id in "abcd":
         cluster.disconnect_worker(worker_id)
-    assert cluster.machine.count_workers() == (0, 0)
+    return cluster
+
+
+def test_workers_that_time_out_on_a_paused_coordinator_are_not_silent():
+    assert disconnect_workers_after_pause().machine.count_workers() == (0, 0)
+
+
+@pytest.mark.xfail(reason="leasing does not wait for them", strict=True, raises=AssertionError)
+def test_workers_that_time_out_on_a_paused_coordinator_keep_their_inputs():
+    cluster = disconnect_workers_after_pause()
+
+    for worker_id in "dcba":
+        cluster.connect_worker(worker_id, RUN_ID)
+        cluster.request_lease(worker_id, 3)
+        cluster.advance_time(0.2)
+    cluster.advance_time(2)
+
+    assert not any(cluster.take_messages(key, control.CancelInputs) for key in "abcd")
+    assert [len(cluster.held[key]) for key in "abcd"] == [6] * 4
