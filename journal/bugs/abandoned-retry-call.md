@@ -6,7 +6,9 @@
 An exception in a reference cycle kept the generator open, so the next repeated call used the same child, whose replies then lagged by one call.
 
 **Fix.** A child with unread replies gets no further call, and a generator stops only the child that it has used. Each reply names its call, and one of another call replaces the executor.
-The frames of a failed input's traceback are cleared, so its generators close before the next input starts, and not during it.
+A failed input's traceback is dropped, so its generators close before the next input starts, and not during it.
+
+The first version called `traceback.clear_frames`. An independent test found that this also closes a suspended generator or coroutine of the stage that has caught the error, so later inputs hung or got nulls.
 
 Calling `close()` on each generator of the chain was rejected: a thread of `flat_map_groups` may be running one.
 

@@ -44,3 +44,29 @@ def test_no_input_gets_the_rows_of_another(run_pipeline, tmp_path, is_collected)
         if clip not in INVALID_INDEXES
     }
     assert entries.keys() == set(map(str, INVALID_INDEXES))
+
+
+def test_failure_does_not_close_a_generator_that_serves_all_calls(run_pipeline):
+    class Service:
+        def __init__(self):
+            self.results = self.serve_requests()
+
+        def serve_requests(self):
+            while True:
+                try:
+                    yield 60 // (self.index - 3)
+                except ZeroDivisionError as error:
+                    yield error
+
+        def __call__(self, row):
+            self.index = row["index"]
+            if isinstance(result := next(self.results, None), Exception):
+                raise result
+            return {"value": result}
+
+    inputs = hr.from_items([{"input_id": str(i), "index": i} for i in range(INPUT_COUNT)])
+
+    rows, entries = run_pipeline(inputs.map(Service, max_concurrency=1))
+
+    assert rows == {str(i): [{"value": 60 // (i - 3)}] for i in range(INPUT_COUNT) if i != 3}
+    assert entries.keys() == {"3"}

@@ -3,7 +3,6 @@
 import itertools
 import math
 import time
-import traceback
 from collections import deque
 from collections.abc import Iterable
 from typing import NoReturn
@@ -161,8 +160,8 @@ class RowRunner:
             context.fail_attempt(
                 segment.attempt_id, error, row_key, is_repeated=is_repeated, row_index=index
             )
-            # In a reference cycle, these frames would keep the earlier stages' generators open.
-            traceback.clear_frames(error.__traceback__)
+            # In a reference cycle, its frames would keep the earlier stages' generators open.
+            error.__traceback__ = None
         self._retention.release_blocks()
 
     def _record_array(self, size_bytes: int) -> None:
