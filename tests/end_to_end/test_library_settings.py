@@ -190,8 +190,9 @@ RESET_MODULE = """
 import decimal, numpy
 decimal.getcontext().prec = 4
 numpy.set_printoptions(precision=2)
+numpy.seterr(under="raise")
 DIVISOR = 3
-def format_quotients(): return f"{decimal.Decimal(1) / 3} {numpy.array([1 / 3])}"
+def format_quotients(): return f"{decimal.Decimal(1) / 3} {numpy.exp([-1e4]) + 1 / 3}"
 def format_with_variable(): return format_quotients() * (DIVISOR // 3)
 """
 RESET_SCRIPT = """
@@ -200,6 +201,7 @@ import headrace as hr
 from quotients import {name}
 decimal.getcontext().prec = 28
 numpy.set_printoptions(precision=8)
+numpy.seterr(under="ignore")
 pipeline = hr.from_items([1]).map(lambda _: dict(text={name}()))
 pipeline.write_delta("table").run(memory="1GiB", cpus=1)
 print(*polars.read_delta("table")["text"])

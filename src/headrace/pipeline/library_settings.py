@@ -154,6 +154,9 @@ _SETTINGS = {
     ),
 }
 
+# An import keeps these: a plugin cannot be removed, and a worker has other devices than the client.
+_IMPORT_TIME_NAMES = {"pillow_heif.register_heif_opener", "torch.default_device"}
+
 # A value is in a tuple, because None stands for a missing one.
 _stage_effects = StageEffects[str, tuple[object]](repr)
 _applied_names: set[str] = set()
@@ -207,10 +210,10 @@ def undo_import_changes(
     """Give the client's `values` to the settings that the imports of a stage have changed.
 
     The client has run those imports too, and its script may then have restored a default.
-    `earlier_values` are the `read_row_settings` of this process before the imports.
+    `earlier_values` are the `read_settings` of this process before the imports.
     """
-    current_values = read_row_settings()
-    for name in current_values.keys() | earlier_values.keys():
+    current_values = read_settings()
+    for name in (current_values.keys() | earlier_values.keys()) - _IMPORT_TIME_NAMES:
         setting = _SETTINGS[name]
         actual, earlier, expected = (
             item.get(name, setting.default) for item in (current_values, earlier_values, values)

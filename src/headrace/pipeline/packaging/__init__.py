@@ -50,7 +50,6 @@ from headrace.pipeline.library_settings import (
     apply_settings,
     copy_to_thread,
     ignore_changed_settings,
-    read_row_settings,
     read_settings,
     undo_import_changes,
 )
@@ -337,8 +336,8 @@ def _add_process_state(stage_name: str, factory: object) -> _DeferredCall:
 
 def _preserve_settings(call: _DeferredCall) -> _DeferredCall:
     """Arguments are unpickled in order, so the first one precedes the imports of `call`."""
-    earlier_values = _DeferredCall(read_row_settings, ())
-    return _DeferredCall(undo_import_changes, (earlier_values, call, read_row_settings()))
+    earlier_values = _DeferredCall(read_settings, ())
+    return _DeferredCall(undo_import_changes, (earlier_values, call, read_settings()))
 
 
 def _compress_variables(variables: dict[Location, Variable]) -> dict[Location, Variable]:
