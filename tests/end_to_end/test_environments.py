@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import polars
@@ -322,3 +323,29 @@ def test_archive_omits_the_required_modules_that_the_worker_has(tmp_path, monkey
 
     assert omit_required_modules(paths, "--no-index\nSample.Library==1", []) == kept_paths
     assert omit_required_modules(paths, "sample-library[more]", []) == kept_paths[:1]
+
+
+def test_files_that_a_cleaner_has_deleted_are_installed_again(submit_job, tmp_path):
+    requirements = [build_wheel(tmp_path, "sample_library", "7")]
+    [prefix] = read_values(submit_job(read_prefix, requirements))
+    next(Path(prefix).rglob("sample_library/__init__.py")).unlink()
+
+    assert read_values(submit_job(read_version, requirements)) == {"7"}
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a local package")
+def test_requirement_with_native_code_precedes_a_checkout(tmp_path):
+    wheel_path = build_wheel(tmp_path, "sample_library", "2", files={"sample_library/a.so": ""})
+    (tmp_path / "requirements.txt").write_text(str(wheel_path))
+    (tmp_path / "sample_library.py").write_text("VERSION = '3'")
+    (tmp_path / "pipeline.py").write_text(
+        "import headrace as hr, sample_library\n"
+        "rows = hr.from_items([1]).map(lambda _: {'value': sample_library.VERSION})\n"
+        "pipeline = rows.write_delta('table')\n"
+    )
+    arguments = ("run", "pipeline.py", "--requirements=requirements.txt")
+
+    run_headrace(tmp_path, *arguments, "--memory=512MiB", "--cpus=1")
+
+    assert polars.read_delta(str(tmp_path / "table"))["value"].to_list() == ["2"]

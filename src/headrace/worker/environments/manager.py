@@ -6,6 +6,7 @@ import os
 import re
 import secrets
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 
 from headrace.errors import HeadraceError
@@ -24,11 +25,10 @@ logger = logging.getLogger(__name__)
 MAX_ENVIRONMENT_COUNT = 8
 # Each download or installation of uv has threads and buffers of its own.
 _BUDGET_PER_TASK_BYTES = 256 * MIB
-# uv's cache does not notice a new build of one version in a source directory or a flat index. It
-# does for the path of a wheel.
-_REBUILT_SOURCE_PATTERN = re.compile(r"(?:^|[\s=@])(?:-f|--find-links|(?:file:|/)(?!\S+\.whl\b))")
 # uv's report that an index without upload times has no release for `--exclude-newer`.
 _MISSING_TIMES_PATTERN = re.compile(r"is missing an upload date.*No solution found", re.DOTALL)
+_BUILT_PATTERN = re.compile(r"^ *Built (?:\S+ @ )?(\S+)$", re.MULTILINE)
+_INSTALLED_PATTERN = re.compile(r"^ \+ ([\w-]+)==\S+ \(from (\S+)\)$", re.MULTILINE)
 # One failure can be a transient error of the index.
 _MAX_FAILURE_COUNT = 2
 
@@ -98,7 +98,11 @@ class EnvironmentManager:
         overlay: Overlay = Overlay(self._directory / secrets.token_hex(8))
         try:
             await asyncio.to_thread(overlay.prepare_installation, requirements.text)
-            await self._run_uv(overlay, requirements)
+            output = await self._run_uv(overlay, requirements)
+            # uv's cache does not notice a new build of one version in a directory.
+            names = await asyncio.to_thread(overlay.list_installed_names)
+            if cached_names := set(names) - _find_built_names(output):
+                await self._run_uv(overlay, requirements, cached_names)
             if not (names := await asyncio.to_thread(overlay.finish_installation)):
                 return None
             if any(name.lower().startswith("headrace-") for name in names):
@@ -108,8 +112,9 @@ class EnvironmentManager:
                 logger.info("installed %s", ", ".join(names))
             # An earlier one has compiled bytecode, and perhaps the running fork server.
             earlier = self._overlays.pop(digest, overlay)
-            # A cleaner may have deleted the scratch directory.
-            self._overlays[digest] = earlier if earlier.python_path.exists() else overlay
+            if earlier is not overlay and not await asyncio.to_thread(earlier.has_all_files):
+                earlier = overlay  # A cleaner has deleted some.
+            self._overlays[digest] = earlier
             if len(self._overlays) > MAX_ENVIRONMENT_COUNT:
                 overlay = self._overlays.pop(next(iter(self._overlays)))
             return self._overlays[digest]
@@ -117,7 +122,9 @@ class EnvironmentManager:
             if overlay not in self._overlays.values():
                 asyncio.get_running_loop().run_in_executor(None, overlay.delete)
 
-    async def _run_uv(self, overlay: Overlay, requirements: Requirements) -> None:
+    async def _run_uv(
+        self, overlay: Overlay, requirements: Requirements, refreshed_names: Iterable[str] = ()
+    ) -> str:
         if not (executable := find_program("uv")):
             raise InstallationError("the job has requirements, but uv is not on the worker's PATH")
         command = [
@@ -126,9 +133,8 @@ class EnvironmentManager:
             f"--python={overlay.python_path}",
             f"--requirements={overlay.requirements_path}",
             f"--constraints={overlay.constraints_path}",
+            *(f"--reinstall-package={name}" for name in refreshed_names),
         ]
-        if _REBUILT_SOURCE_PATTERN.search(requirements.text) or "UV_FIND_LINKS" in os.environ:
-            command.append("--no-cache" if os.environ.get("UV_OFFLINE") else "--refresh")
         variables = self._build_variables()
         # A worker that joins later must find the same versions.
         options, failure_count = [f"--exclude-newer={requirements.submission_time}"], 0
@@ -140,7 +146,7 @@ class EnvironmentManager:
                     f"installing the job's requirements needs more than --memory={budget}"
                 )
             if not result.exit_code:
-                return
+                return result.output
             if options and _MISSING_TIMES_PATTERN.search(result.output):
                 options = []
             else:
@@ -165,3 +171,10 @@ class EnvironmentManager:
         if not os.access(home, os.W_OK) or os.stat(home).st_dev != self._directory.stat().st_dev:
             variables["UV_CACHE_DIR"] = str(self._directory / "cache")
         return {name: value for name, value in variables.items() if name not in os.environ}
+
+
+def _find_built_names(output: str) -> set[str]:
+    """Return the packages from a path or URL that uv has just built, according to its `output`."""
+    urls = _BUILT_PATTERN.findall(output)
+    pairs = _INSTALLED_PATTERN.findall(output)
+    return {name.replace("-", "_") for name, url in pairs if url in urls}

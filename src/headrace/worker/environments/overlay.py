@@ -27,6 +27,7 @@ class Overlay:
         self.requirements_path = directory / "requirements.txt"
         self.constraints_path = directory / "constraints.txt"
         self.package_directory = Path(sysconfig.get_path("purelib", "venv", {"base": directory}))
+        self._paths: list[str] = []
 
     def prepare_installation(self, requirements: str) -> None:
         """Create the environment with the metadata of the worker's packages, and no other file.
@@ -48,6 +49,15 @@ class Overlay:
                 (stub / "RECORD").write_text("".join(entries))
                 (stub / _STUB_FILE_NAMES[-1]).touch()
 
+    def list_installed_names(self) -> list[str]:
+        """Return the names of the packages that uv has installed."""
+        paths = self.package_directory.glob("*.dist-info")
+        return [p.name.partition("-")[0] for p in paths if not (p / _STUB_FILE_NAMES[-1]).exists()]
+
+    def has_all_files(self) -> bool:
+        """Return whether the files that it had at `finish_installation` still exist."""
+        return all(map(os.path.lexists, self._paths))
+
     def finish_installation(self) -> list[str]:
         """Make the worker's packages importable, and return those of this one, as NAME-VERSION."""
         for marker in list(self.package_directory.glob(f"*.dist-info/{_STUB_FILE_NAMES[-1]}")):
@@ -58,6 +68,9 @@ class Overlay:
         if os.environ.get("PYTHONPATH"):  # Its packages would take precedence.
             lines.append(f"import sys; sys.path.insert(0, {str(self.package_directory)!r})")
         (self.package_directory / "~headrace-worker.pth").write_text("\n".join(lines))
+        self._paths = [
+            os.path.join(root, name) for root, _, names in os.walk(self.directory) for name in names
+        ]
         return sorted(path.stem for path in self.package_directory.glob("*.dist-info"))
 
     def compute_digest(self) -> str:
