@@ -69,7 +69,7 @@ def test_new_and_changed_files_are_committed_by_the_same_instance(cluster, watch
         def __call__(self, row):
             return row | {"model": self.instance}
 
-    # A flat_map may remember an input's rows, so a new version gets a new process. A model stays.
+    # A flat_map gets a new version in a new process, so only a model that is not fused stays.
     rows = hr.read_files(inbox).fetch().flat_map(Splitter).map(Model, max_concurrency=1)
     job = watch(pipeline := rows.write_delta(table, volatile_columns=["instance", "model"]))
     wait_for_message(job, "no file matches")
@@ -415,3 +415,20 @@ def test_filter_does_not_remember_the_rows_of_an_earlier_version(watch, inbox, t
     wait_until(job, lambda: "three" in read_texts(table).get("a", ""))
 
     assert read_texts(table) == {"a": "two three"}
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the filter needs a new process")
+def test_model_that_is_fused_with_a_filter_stays_loaded_for_a_changed_file(watch, inbox, table):
+    class Model(Splitter):
+        def __call__(self, row):
+            return next(super().__call__(row))
+
+    rows = hr.read_files(inbox).fetch().filter(lambda row: len(row["data"]) > 0).map(Model)
+    job = watch(rows.write_delta(table, volatile_columns=["instance"]))
+    instances = set()
+    for word in ("one", "three"):
+        write_files(inbox, a=word)
+        wait_for_texts(job, table, {"a": word})
+        instances.update(read_columns(table, ["instance"]))
+
+    assert len(instances) == 1
