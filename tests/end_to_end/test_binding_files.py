@@ -370,3 +370,26 @@ def test_model_in_a_shared_library_is_compared(run_job, tmp_path):
     compile_model(2)
 
     assert_refusal(run_job, Model, tmp_path / "model.so")
+
+
+def test_flag_that_appears_just_after_a_test_for_it_is_no_change(run_job, tmp_path):
+    flag_path = tmp_path / "flag"
+
+    def check_flag(row):
+        access = os.access
+
+        def create_flag(*_):
+            os.mknod(flag_path)  # As another program would, without an open of this process.
+            return False
+
+        if row["input_id"] == "clip-100" and not access(flag_path, os.F_OK):
+            os.access = create_flag
+        try:
+            os.path.exists(flag_path)
+        finally:
+            os.access = access
+        return {"weight": 1}
+
+    assert run_job(check_flag, range(3)).committed_count == 3
+    assert run_job(check_flag, [100]).committed_count == 1
+    assert flag_path.exists()

@@ -53,6 +53,8 @@ CREATION_SYSCALLS = (Syscall.MEMFD_CREATE, Syscall.OPEN, Syscall.OPENAT)
 CREATION_FLAGS = os.O_CREAT | os.O_TMPFILE & ~os.O_DIRECTORY
 # An open for reading with both flags is not observed. Neither has an effect on such an open.
 UNOBSERVED_FLAGS = os.O_NOCTTY | os.O_DSYNC
+# An open with this flag, which has no effect on it, only reports a file that was found missing.
+PROBE_FLAG = os.O_ASYNC
 # The only signal whose handler gets no SA_RESTART.
 INTERRUPT_SIGNAL = signal.SIGRTMAX - 7
 

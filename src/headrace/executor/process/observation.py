@@ -15,7 +15,7 @@ from types import FrameType, ModuleType
 from typing import Any, BinaryIO, Literal
 
 from headrace.executor.process.code_references import take_digests
-from headrace.memory.gate import UNOBSERVED_FLAGS
+from headrace.memory.gate import PROBE_FLAG, UNOBSERVED_FLAGS
 from headrace.protocol.messages.executor import ConstructionOpens, FileOpened, ModulesImported
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.status_cell import StatusCell
@@ -137,7 +137,7 @@ def observe_missing_files() -> None:
                 return True
             with contextlib.suppress(OSError, TypeError, ValueError):
                 if not os.access(path, os.F_OK):
-                    os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+                    os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK | PROBE_FLAG))
             return False
 
         return test_and_open

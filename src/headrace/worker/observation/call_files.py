@@ -116,7 +116,7 @@ class CallFiles:
             observation = self._run.narrow_readers(observation)
             if observation.readers or not self._run.can_record(observation):
                 return
-        if not (stamp := await self._files.read_stamp(file.path)):
+        if file.is_probe or not (stamp := await self._files.read_stamp(file.path)):
             return self._add_pending_file("missing", file, None, inputs)
         is_new = self._run.get_known(observation.key) is None
         is_large = is_new and observation.is_in_row and stamp.size_bytes > _MAX_ROW_FILE_BYTES

@@ -140,6 +140,8 @@ class ExecutorObserver:
 
     async def check_file(self, file: OpenedFile, inputs: list[RunningInput]) -> bool:
         """Return True once the open may proceed, or False if the executor must be replaced."""
+        if file.is_probe and not self.is_constructed:
+            return True
         if is_volatile(file.normal_path, self._stages[file.stage_index].volatile_files):
             await self._check_volatile_file(file._replace(volatile_path=""))
             return True

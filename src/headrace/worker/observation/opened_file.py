@@ -4,6 +4,8 @@ import os
 import re
 from typing import NamedTuple
 
+from headrace.memory.gate import PROBE_FLAG
+
 WRITE_FLAGS = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND
 _LIBRARY_PATTERN = re.compile(r"\.so(\.\d+)*$")
 
@@ -29,6 +31,11 @@ class OpenedFile(NamedTuple):
     def is_write(self) -> bool:
         """Whether the open can create the file or permits a change."""
         return bool(self.flags & (WRITE_FLAGS | os.O_RDWR | os.O_CREAT))
+
+    @property
+    def is_probe(self) -> bool:
+        """Whether the stage has found it missing. If it exists by now, nothing has read it."""
+        return bool(self.flags & PROBE_FLAG)
 
     @property
     def is_library(self) -> bool:
