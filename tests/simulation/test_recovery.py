@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from headrace.batch.framing import frame_values
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.units import MIB
+from simulation.arena import build_input_record
 from simulation.clock import Clock
 from simulation.cluster import Cluster
 from simulation.runner import run_seed
@@ -12,7 +14,7 @@ from simulation.scenario import InputProfile, Scenario, build_stages
 
 
 class ScriptedCluster:
-    def __init__(self, worker_count, row_count):
+    def __init__(self, worker_count, row_count, short_input_count=0):
         self.lines = []
         placement = {"decode": ["flat_map0", "write"], "model": ["model1"]}
         workers = [
@@ -28,6 +30,7 @@ class ScriptedCluster:
             for index in range(worker_count)
         ]
         inputs = [InputProfile(row_count=row_count, row_bytes=8 * MIB, row_s=0.5)]
+        inputs += [InputProfile() for _ in range(short_input_count)]
         stages = [replace(stage, timeout_s=600) for stage in build_stages(["flat_map", "model"])]
         scenario = Scenario(stages, workers, inputs)
         self.clock = Clock(0, self.lines.append)
@@ -42,11 +45,13 @@ class ScriptedCluster:
             self.clock.run_next_timer()
 
     def finish_job(self):
-        """Return how often the input was started."""
+        """Return how often the long input was started."""
         assert not self.cluster.has_succeeded
         self.advance_time(300)
-        assert list(self.cluster.world.table.outputs) == [0]
-        return sum("-> WriteArena" in line for line in self.lines)
+        world = self.cluster.world
+        assert list(world.table.outputs) == list(range(len(world.scenario.inputs)))
+        data = repr(frame_values(build_input_record(0).row))[2:-1]
+        return sum("-> WriteArena" in line and data in line for line in self.lines)
 
 
 def test_one_way_partitions_and_simultaneous_deaths_create_no_error_entry():
@@ -95,7 +100,9 @@ def test_silent_link_closes_as_soon_as_the_coordinator_has_lost_the_peer():
 
 
 def test_draining_model_worker_does_not_end_the_attempt_of_its_peer():
-    script = ScriptedCluster(worker_count=2, row_count=150)
+    script = ScriptedCluster(worker_count=2, row_count=150, short_input_count=1)
+    while not script.cluster.world.table.outputs:  # Until then, no worker has matched another.
+        script.advance_time(0.1)
     for _ in range(2):
         script.advance_time(2)
         worker = next(host for host in script.list_workers("model") if host.has_attempts)
