@@ -73,6 +73,6 @@ A table's first job checks no worker that is there from the start.
 ## Limits
 
 - Workers that join before a table's first commit are not compared. In an independent test, one with another environment variable committed 108 wrong rows of 1,200.
-  The first commit could wait until they agree with each other. But a difference would then void all accepted bundles, and each short job would wait for the comparison. That is not built.
+  The first commit could wait until they agree with each other. But a difference would then void all accepted bundles, and each short job would wait for the comparison. That was [built later](bugs/first-commit-check.md).
 - A check waits for an executor of its helper. That took 27 s on a decoder whose output waited for a slow model. After 15 s another helper gets a copy.
 - A column that depends on the machine, such as a host name, needs `volatile_columns`.

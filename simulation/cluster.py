@@ -27,6 +27,7 @@ class Cluster(Process):
         indexes = range(StageTree(scenario.stages).table_count)
         tables = [Table(clock, scenario, index) for index in indexes]
         world = self.world = World(scenario, Network(clock), Store(clock), tables)
+        world.faulty_address = scenario.faulty_address
         self.coordinator = CoordinatorHost(world, {})
         world.workers.update({spec.address: WorkerHost(world, spec) for spec in scenario.workers})
         # The earliest time at which a dead process is restarted, by address.

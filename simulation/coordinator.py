@@ -222,6 +222,7 @@ class CoordinatorHost(Host):
             is_provisional = isinstance(message, StartRun) and message.is_provisional
             is_faulty = socket.remote.host.address == self._world.faulty_address
             has_samples = all(opened.has_sample for opened in self._tables)
+            is_faulty &= self._world.scenario.has_faulty_worker
             if is_faulty and is_own_run and not (is_provisional or has_samples):
                 self._world.faulty_address = None
 

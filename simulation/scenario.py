@@ -85,6 +85,8 @@ class Scenario:
     awaits_idle_workers: bool = True
     # Whether a copy of the first worker that computes wrong rows joins after the first commit.
     has_faulty_worker: bool = False
+    # The worker at this address computes wrong rows from the start.
+    faulty_address: str | None = None
     # Whether executors repeat a failed call in place. Set it with `enable_retries`.
     repeats_calls: bool = False
     # Whether memory and credits are checked after every step, which takes most of the time.

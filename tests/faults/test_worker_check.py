@@ -110,6 +110,30 @@ def test_worker_that_runs_only_some_stages_is_checked(job, stages, variable):
     job.finish()
 
 
+@pytest.mark.parametrize("stages", [None, "embed,describe,write"])
+def test_worker_that_differs_before_the_first_commit_is_excluded(job, stages):
+    worker = job.add_worker(stages, embed_SCALE="2")
+    for other_stages in (stages, stages, *["decode"] * bool(stages)):
+        job.add_worker(other_stages)
+
+    job.submit(describe_row=lambda _: {"request": uuid.uuid4().hex})
+
+    assert "column 'value'" in job.wait_for_fault(worker)
+    assert job.finish().unchecked_worker_count == 0
+
+
+def test_first_job_of_two_workers_that_differ_fails_and_commits_nothing(job):
+    job.add_worker()
+    job.add_worker(embed_SCALE="2")
+    job.fast_path.touch()
+
+    job.submit(input_count=10)
+
+    with pytest.raises(hr.JobFailedError, match=r"no majority agrees.*column 'value'"):
+        job.job.wait(TIMEOUT_S)
+    assert job.job.get_status().committed_count == 0
+
+
 def test_next_job_uses_only_the_workers_that_match(job):
     job.add_worker()
     job.submit(input_count=10)

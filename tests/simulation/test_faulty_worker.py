@@ -4,11 +4,13 @@ import dataclasses
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.coordinator.replay import worker_checks
 from headrace.coordinator.replay.trial import Trial
 from simulation.runner import run_seed
 from simulation.scenario import generate_scenario
+from simulation.trees import generate_tree_scenario
 
 
 def run_with_faulty_worker(seed):
@@ -22,6 +24,23 @@ def test_invariants_hold(monkeypatch, seed):
     monkeypatch.setattr(worker_checks, "CHECKED_ROW_COUNT", 2)
 
     assert run_with_faulty_worker(seed).step_count > 0
+
+
+def run_with_first_worker_faulty(seed):
+    """Each stage of the faulty worker has at least two others. Odd seeds have several tables."""
+    scenario = (generate_scenario, generate_tree_scenario)[seed % 2](Random(seed))
+    copies = [replace(scenario.workers[0], address=address) for address in ("faulty", "copy")]
+    scenario.workers, scenario.faulty_address = [*copies, *scenario.workers], "faulty"
+    # A worker that is alone in a stage has no majority against it.
+    scenario.stages = [replace(stage, max_concurrency=None) for stage in scenario.stages]
+    scenario.inputs = [dataclasses.replace(item, defect=None) for item in scenario.inputs]
+    scenario.fault_count = 0
+    return run_seed(seed, scenario=scenario)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_worker_that_is_faulty_before_the_first_commit_commits_no_row(seed):
+    assert run_with_first_worker_faulty(seed).step_count > 0
 
 
 @pytest.mark.slow

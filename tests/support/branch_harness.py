@@ -88,7 +88,10 @@ class BranchCluster(CoordinatorHarness):
             row_counts=[[1] * len(positions)] * has_rows,
             schema=None,
         )
-        self.send_message(worker_id, control.ReportBundle(RUN_ID, bundle))
+        # Only a lone worker reports its probation, because no test here answers an election.
+        is_alone = len(self.specs) == 1
+        producer_ids = self.get_admission(worker_id).producer_ids if is_alone else frozenset()
+        self.send_message(worker_id, control.ReportBundle(RUN_ID, bundle, producer_ids))
 
     def finish_attempt(self, worker_id, position):
         table_mask = self.masks[worker_id, position]

@@ -102,7 +102,7 @@ class CoordinatorHarness:
         # Each worker's unanswered `StartCanaries`. They pass at once, unless the test runs them.
         self.canaries = defaultdict(list)
         self.passes_canaries = True
-        self.specs = {}
+        self.specs, self._admissions = {}, {}
         self._canary_positions = BitMap()
         self._sequence_numbers = itertools.count()
         self.restart_coordinator()
@@ -149,6 +149,9 @@ class CoordinatorHarness:
         inbox = self.inboxes[name]
         self.inboxes[name] = [item for item in inbox if not isinstance(item, message_type)]
         return [item for item in inbox if isinstance(item, message_type)]
+
+    def get_admission(self, worker_id):
+        return self._admissions.get(worker_id, control.Admission())
 
     def get_status(self, job_id=RUN_ID):
         return next(job for job in self.machine.get_status().jobs if job.job_id == job_id)
@@ -233,6 +236,8 @@ class CoordinatorHarness:
                 elif isinstance(message, control.StartCanaries):
                     self.canaries[name].append(message)
                     self._canary_positions = message.positions
+                elif isinstance(message, control.StartRun | control.AdmitWorker):
+                    self._admissions[name] = message.admission
                 elif isinstance(message, control.StopRun):
                     self.canaries[name].clear()
                     self.held[name].clear()

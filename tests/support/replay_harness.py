@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.protocol.messages import control
-from headrace.protocol.messages.outcome import OutputFiles
+from headrace.protocol.messages.outcome import Bundle, DataFile, OutputFiles, pack_input_ids
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness
 
@@ -27,6 +27,7 @@ class ReplayCluster(CoordinatorHarness):
         # By worker id: the results of its first request so far, and the time for its next input.
         self._results, self._elapsed_s = defaultdict(dict), Counter()
         self._busy_s = Counter()
+        self.hanging_ids = set()
 
     @property
     def worker_ids(self):
@@ -45,6 +46,42 @@ class ReplayCluster(CoordinatorHarness):
         self.send_event(events.SampleSelected, RUN_ID, sample, dict.fromkeys(sample, 1))
         return self
 
+    def start_first_job(self, worker_ids, **options):
+        for worker_id in worker_ids:
+            self.connect_worker(worker_id)
+        self.submit_job(**options)
+        self.advance_time(STEP_S, STEP_S)
+        return self
+
+    def reconnect_worker(self, worker_id):
+        """Register with a new coordinator, as a worker that has kept its run."""
+        connection_id = self.connection_ids[worker_id] = next(self._sequence_numbers)
+        self._names[connection_id] = worker_id
+        spec, positions = self.specs[worker_id], self.held[worker_id].copy()
+        registration = control.Register(spec, RUN_ID, positions, self.get_admission(worker_id))
+        self.send_message(worker_id, registration)
+
+    def list_producers(self, worker_ids):
+        return frozenset().union(*(self.get_admission(key).producer_ids for key in worker_ids))
+
+    def finish_input(self, worker_id, peer_ids=(), row=STORED_ROW):
+        """Lease an input to the worker, and report `row` as computed by it and by `peer_ids`."""
+        position = self.held[worker_id].min() if self.held[worker_id] else None
+        position = self.request_lease(worker_id, 1)[0] if position is None else position
+        paths = self._write_row(row).paths
+        bundle = Bundle(
+            bundle_id=f"bundle-{next(self._paths)}",
+            positions=BitMap([position]),
+            packed_input_ids=pack_input_ids([f"input-{position}"]),
+            files=[DataFile(path, 1, 1) for path in paths],
+            schema=None,
+            row_counts=[[1] for _ in paths],
+        )
+        self.held[worker_id].remove(position)
+        report = control.ReportBundle(RUN_ID, bundle, self.list_producers([worker_id, *peer_ids]))
+        self.send_message(worker_id, report)
+        return report
+
     def replace_workers(self, worker_ids):
         for worker_id in self.worker_ids:
             self.disconnect_worker(worker_id)
@@ -55,7 +92,7 @@ class ReplayCluster(CoordinatorHarness):
         for _ in range(round(duration_s / STEP_S)):
             self.advance_time(STEP_S, STEP_S)
             for worker_id in self.worker_ids:
-                if self.canaries[worker_id]:
+                if self.canaries[worker_id] and worker_id not in self.hanging_ids:
                     self._run_replays(worker_id)
 
     def is_admitted(self, worker_id):

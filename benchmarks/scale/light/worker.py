@@ -172,16 +172,18 @@ class LightWorker:
         self._send_message(control.Register(self._spec, run_id, positions, self._admission))
         if not run_id:
             return
-        self._request = None
+        self._request, producer_ids = None, self._admission.producer_ids
         self._canary_requests.clear()
         observed, accepted = self._unaccepted, list(self._accepted.values())
         self._send_message(control.ReportObservations(run_id, observed, accepted=accepted))
         for position, attempt in self._attempts.items():
             attempt.is_unconfirmed = True
             if attempt.parts:
-                self._send_message(control.ReportParts(run_id, position, attempt.parts))
+                self._send_message(
+                    control.ReportParts(run_id, position, attempt.parts, [], producer_ids)
+                )
         for bundle in self._reported.values():
-            self._send_message(control.ReportBundle(run_id, bundle))
+            self._send_message(control.ReportBundle(run_id, bundle, producer_ids))
         self._send_message(self._build_heartbeat())
         self._schedule_work()
 
@@ -347,14 +349,16 @@ class LightWorker:
     async def _store_part(self, attempt: _Attempt, part: PartId) -> None:
         await write_part(self._run, part)
         attempt.parts.append(part)
-        self._send_message(control.ReportParts(self._run.run_id, part.position, [part]))
+        run_id, producer_ids = self._run.run_id, self._admission.producer_ids
+        self._send_message(control.ReportParts(run_id, part.position, [part], [], producer_ids))
 
     async def _report_bundle(self, table_index: int, attempts: list[_Attempt]) -> None:
         attempts = [item for item in attempts if item.table_mask >> table_index & 1]
         if row_counts := {item.record.position: item.row_count for item in attempts}:
             bundle = await write_bundle(self._run, table_index, row_counts)
             self._reported[bundle.bundle_id] = bundle
-            self._send_message(control.ReportBundle(self._run.run_id, bundle))
+            producer_ids = self._admission.producer_ids
+            self._send_message(control.ReportBundle(self._run.run_id, bundle, producer_ids))
 
     def _resolve_bundle(self, answer: control.ResolveBundle) -> None:
         if (bundle := self._reported.pop(answer.bundle_id, None)) is None:

@@ -120,7 +120,7 @@ class Run:
         self._tick_s = time_s
         self.rewrites = RewriteLeases(job.job_id, run_id, outbox, self._expects_larger_writer)
         self._admissions = Admissions(
-            self._membership, self._limits, job.history, self._admit_worker
+            self._membership, self._limits, job.history, self._admit_worker, snapshots[0].epoch
         )
         services = RunServices(
             job=job,
@@ -135,6 +135,7 @@ class Run:
             failures=self._failures,
             admissions=self._admissions,
             exclude_worker=self._exclude_worker,
+            restart_worker=self._restart_worker,
             trial_ids=itertools.count(),
         )
         self.tables = TableSet(services, snapshots, progresses, time_s)
@@ -300,7 +301,7 @@ class Run:
             case control.ReportCanaries():
                 self._handle_canaries(worker_id, message, time_s)
             case control.ReportParts():
-                for table_index in self.tables.handle_parts(message, time_s):
+                for table_index in self.tables.handle_parts(worker_id, message, time_s):
                     self._record_upload(worker_id, table_index, time_s)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
@@ -449,7 +450,7 @@ class Run:
             return {}
         counts = dict(self.agreement.missing_voter_counts)
         for checks in self._admissions.checks.values():
-            for index, count in checks.missing_voter_counts.items():
+            for index, count in checks.count_missing_voters().items():
                 counts[index] = max(counts.get(index, 0), count)
         return counts
 
@@ -715,7 +716,7 @@ class Run:
             return message
         if not self.leases.is_complete:
             # Held bundles are successes that the error rate does not include yet.
-            if any(table.held_reports for table in self.tables):
+            if any(table.has_held_reports for table in self.tables):
                 return None
             if message := self._failures.find_stage_fault(
                 time_s, has_timeout=not self._watch.is_enabled

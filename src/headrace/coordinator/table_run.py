@@ -41,7 +41,7 @@ from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.pending_tables import PendingTables
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.messages.control import ReportBundle
+from headrace.protocol.messages.control import ReportBundle, ReportParts, ResolveBundle
 from headrace.protocol.messages.job import TableTarget, WorkerSpec
 
 TableEvent = AuditFinished | CommitFinished | SampleSelected | OutputsCompared | VerdictApplied
@@ -63,6 +63,7 @@ class RunServices:
     failures: FailurePolicy
     admissions: Admissions
     exclude_worker: Callable[[WorkerSpec, str, float], None]
+    restart_worker: Callable[[WorkerSpec, float], None]
     trial_ids: "itertools.count[int]"
 
 
@@ -147,8 +148,10 @@ class TableRun:
             services.limits,
             self.replay,
             snapshot,
+            self._outstanding,
             finish_check=partial(services.admissions.finish_check, index),
             exclude_worker=services.exclude_worker,
+            restart_worker=services.restart_worker,
         )
 
     @property
@@ -174,6 +177,10 @@ class TableRun:
     @property
     def may_commit(self) -> bool:
         return self.is_audited and not (self.replay.is_running or self._is_invalidating)
+
+    @property
+    def has_held_reports(self) -> bool:
+        return bool(self.held_reports) or self.checks.probation.has_held_reports
 
     @property
     def awaits_sample(self) -> bool:
@@ -218,16 +225,33 @@ class TableRun:
 
     def handle_bundle(self, worker_id: str, report: ReportBundle, time_s: float) -> None:
         self.replay.record_bundle(report.bundle, time_s)
-        if self.is_audited:
-            self.outcomes.handle_bundle(worker_id, report, time_s)
-        else:
-            self.held_reports[report.bundle.bundle_id] = (worker_id, report)
+        if not self.checks.probation.hold_report(worker_id, report):
+            self._accept_bundle(worker_id, report, time_s)
+        else:  # It shows that the stages work, whether or not its values are right.
+            self._services.failures.record_bundle(report.bundle, time_s)
+
+    def handle_parts(self, worker_id: str, report: ReportParts, time_s: float) -> bool:
+        """Return whether the table has more of the input than ever before, or may soon have."""
+        if not self.is_complete and self.commits.is_flushed:
+            self.parts.check_ownership_if_due(time_s)
+        is_new = bool(report.stored_parts) and report.position in self._outstanding
+        if is_new and self.checks.probation.hold_report(worker_id, report):
+            return True
+        return self._accept_parts(report, time_s)
 
     def release_held_reports(self, time_s: float) -> None:
+        probation = self.checks.probation
+        for worker_id, report, _ in probation.take_rejected_reports():
+            self._reject_report(worker_id, report)
+        for worker_id, report, _ in probation.take_released_reports(is_complete=self.is_complete):
+            if isinstance(report, ReportBundle):
+                self._accept_bundle(worker_id, report, time_s)
+            else:
+                self._accept_parts(report, time_s)
         if self.held_reports and self.may_commit:
             reports, self.held_reports = self.held_reports, {}
             for worker_id, report in reports.values():
-                self.handle_bundle(worker_id, report, time_s)
+                self._accept_bundle(worker_id, report, time_s)
 
     def invalidate_if_changed(self) -> None:
         """Have all outcomes replaced if the workers have agreed on a changed file."""
@@ -270,6 +294,30 @@ class TableRun:
         is_complete = self.is_audited and self._services.leases.is_complete
         return self._error_guard.find_violation(is_complete=is_complete and not self._is_watching)
 
+    def _accept_bundle(self, worker_id: str, report: ReportBundle, time_s: float) -> None:
+        if self.is_audited:
+            self.outcomes.handle_bundle(worker_id, report, time_s)
+        else:
+            self.held_reports[report.bundle.bundle_id] = (worker_id, report)
+
+    def _accept_parts(self, report: ReportParts, time_s: float) -> bool:
+        if has_grown := self.parts.handle_report(report):
+            self.replay.record_progress(report.position, time_s)
+        if self.parts.update_prefix(report.position):
+            self._services.failures.record_progress(report.position)
+        return has_grown
+
+    def _reject_report(self, worker_id: str, report: ReportBundle | ReportParts) -> None:
+        """Discard rows of a worker that has differed, or has left before it was compared."""
+        if isinstance(report, ReportParts):
+            rejection = ReportParts(report.run_id, report.position, [], report.stored_parts)
+            self.parts.handle_report(rejection)
+            return
+        bundle = report.bundle
+        answer = ResolveBundle(report.run_id, bundle.bundle_id, bundle.positions)
+        self._services.outbox.send_message(worker_id, answer)
+        self._services.scheduler.restart_inputs(bundle.positions & self._outstanding)
+
     def _finish_commit(self, event: CommitFinished) -> None:
         if self.commits.is_checking_types:
             self.outcomes.reject_conflicting_inputs()
@@ -278,3 +326,4 @@ class TableRun:
         self._services.progress.record_commit(positions, event.errors)
         self.parts.remove_outcomes(positions)
         self.checks.recent_outputs.record_commit(bundles)
+        self.checks.probation.remove_outcomes(positions)

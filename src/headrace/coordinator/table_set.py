@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from pyroaring import BitMap
+
 from headrace.coordinator.attribution.records import FailureRecord
 from headrace.coordinator.commands import SendLease
 from headrace.coordinator.commit.progress import TableProgress
@@ -28,6 +30,7 @@ class TableSet:
             for index, snapshot in enumerate(snapshots)
         ]
         services.outbox.lease_sources[snapshots[0].run_id] = self
+        services.scheduler.exclude_from_copies(self._list_held_positions)
 
     def __getitem__(self, table_index: int) -> TableRun:
         return self._tables[table_index]
@@ -70,19 +73,10 @@ class TableSet:
         for table in self._tables:
             table.parts.add_parts(part for part in parts if part.table_index == table.index)
 
-    def handle_parts(self, report: ReportParts, time_s: float) -> list[int]:
+    def handle_parts(self, worker_id: str, report: ReportParts, time_s: float) -> list[int]:
         """Return the indexes of the tables that have more of the input than ever before."""
         indexes = {part.table_index for part in (*report.stored_parts, *report.rejected_parts)}
-        grown_indexes = []
-        for table in map(self._tables.__getitem__, sorted(indexes)):
-            if not table.is_complete and table.commits.is_flushed:
-                table.parts.check_ownership_if_due(time_s)
-            if table.parts.handle_report(report):
-                grown_indexes.append(table.index)
-                table.replay.record_progress(report.position, time_s)
-            if table.parts.update_prefix(report.position):
-                self._services.failures.record_progress(report.position)
-        return grown_indexes
+        return [i for i in sorted(indexes) if self[i].handle_parts(worker_id, report, time_s)]
 
     def advance_replays(self, time_s: float) -> None:
         """Advance the checks of the workers, and then the replays, which need admitted workers."""
@@ -110,3 +104,6 @@ class TableSet:
     def describe_notices(self) -> str:
         notices = (t.name_table(t.replay.notice or t.checks.notice) for t in self._tables)
         return "; ".join(filter(None, notices))
+
+    def _list_held_positions(self) -> BitMap:
+        return BitMap().union(*(t.checks.probation.list_held_positions() for t in self._tables))

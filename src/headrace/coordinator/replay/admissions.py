@@ -1,10 +1,13 @@
 """Admits a worker to a run once it has passed the check of each table that has work.
 
 Until then it is a candidate: it gets no lease and no rows of other inputs, so nothing that it
-computes can be committed.
+computes can be committed. For a table without rows it is admitted on probation instead.
 """
 
+import itertools
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.replay.worker_checks import CheckResult, WorkerChecks
@@ -28,6 +31,7 @@ class Admissions:
         limits: CallLimits,
         history: EventHistory,
         admit_worker: Callable[[str, Admission], None],
+        epoch: int,
     ) -> None:
         self.checks: dict[int, WorkerChecks] = {}
         self.is_awaited = False
@@ -39,19 +43,24 @@ class Admissions:
         self._results: dict[str, dict[int, CheckResult | None]] = {}
         # By the id of an admitted worker: its `Admission.unchecked_indexes`, if it has any.
         self._unchecked_indexes: dict[str, frozenset[int]] = {}
+        # By worker id: the admissions that have an `unmatched_mask`.
+        self._probations: dict[str, Admission] = {}
+        # The workers that count as unchecked already, for another table.
+        self._counted_ids: set[str] = set()
+        self._probation_numbers = (f"{epoch}.{number}" for number in itertools.count())
         self._is_tick_due = False
 
     def add_worker(self, spec: WorkerSpec, admission: Admission | None) -> Admission:
         """Return the state of a worker that joins. `admission` is that which it has reported."""
         worker_id = spec.worker_id
         if admission and admission.is_admitted:
-            return self._record_admission(worker_id, admission)
+            return self._record_admission(spec, admission, is_resumed=True)
         self._results[worker_id] = results = {
             table_index: checks.add_worker(spec, is_candidate=admission is not None)
             for table_index, checks in self.checks.items()
         }
         if None not in results.values():
-            return self._end_checks(worker_id)
+            return self._end_checks(spec)
         self._membership.candidate_ids.add(worker_id)
         return Admission(is_admitted=False)
 
@@ -59,6 +68,8 @@ class Admissions:
         self._results.pop(worker_id, None)
         self._membership.candidate_ids.discard(worker_id)
         self._unchecked_indexes.pop(worker_id, None)
+        self._probations.pop(worker_id, None)
+        self._counted_ids.discard(worker_id)
         for checks in self.checks.values():
             checks.remove_worker(worker_id)
 
@@ -67,7 +78,9 @@ class Admissions:
         self.checks.pop(table_index).waive_checks()
 
     def finish_check(self, table_index: int, worker_id: str, result: CheckResult) -> None:
-        results = self._results[worker_id]
+        if (results := self._results.get(worker_id)) is None:
+            self._finish_probation(table_index, worker_id, result)
+            return
         results[table_index] = result
         for index, earlier in results.items():
             # The worker may have got a share while it was checked for another table.
@@ -79,7 +92,7 @@ class Admissions:
                 spec = self._membership.workers[worker_id]
                 results[index] = self.checks[index].add_worker(spec, is_candidate=True)
         if None not in results.values():
-            self._admit_worker(worker_id, self._end_checks(worker_id))
+            self._admit_worker(worker_id, self._end_checks(self._membership.workers[worker_id]))
 
     def has_unchecked_share(self, worker_id: str) -> bool:
         """Return whether an admitted worker may now run a stage that its check has omitted."""
@@ -126,7 +139,12 @@ class Admissions:
     def _list_checked_stages(self) -> set[int]:
         return set(self._membership.tree.list_stages(sum(1 << index for index in self.checks)))
 
-    def _end_checks(self, worker_id: str) -> Admission:
+    def _end_checks(self, spec: WorkerSpec) -> Admission:
+        worker_id = spec.worker_id
+        items = self._results[worker_id].items()
+        unmatched_mask = sum(
+            1 << index for index, result in items if result and result.is_unmatched
+        )
         results = [result for result in self._results.pop(worker_id).values() if result]
         # Under the next coordinator a finished table may have work again, such as a due retry.
         skipped_indexes = (
@@ -135,11 +153,42 @@ class Admissions:
         results.append(CheckResult(frozenset(skipped_indexes)))
         self._membership.candidate_ids.discard(worker_id)
         if any(result.is_unchecked for result in results):
-            self._history.record_unchecked_worker()
+            self._count_unchecked_worker(worker_id)
         indexes = frozenset(index for result in results for index in result.unchecked_indexes)
-        return self._record_admission(worker_id, Admission(unchecked_indexes=indexes))
+        probation_id = f"{worker_id}/{next(self._probation_numbers)}" if unmatched_mask else ""
+        admission = Admission(True, indexes, unmatched_mask, probation_id)
+        return self._record_admission(spec, admission, is_resumed=False)
 
-    def _record_admission(self, worker_id: str, admission: Admission) -> Admission:
+    def _record_admission(
+        self, spec: WorkerSpec, admission: Admission, *, is_resumed: bool
+    ) -> Admission:
+        if admission.unchecked_indexes:
+            self._unchecked_indexes[spec.worker_id] = admission.unchecked_indexes
+        if admission.unmatched_mask:
+            self._probations[spec.worker_id] = admission
+        for index, checks in self.checks.items() if admission.probation_id else ():
+            if admission.unmatched_mask >> index & 1:
+                checks.probation.add_worker(spec, admission.probation_id, is_resumed=is_resumed)
+            else:
+                checks.probation.record_match(admission.probation_id)
+        return admission
+
+    def _finish_probation(self, table_index: int, worker_id: str, result: CheckResult) -> None:
+        previous = self._probations.pop(worker_id)
+        admission = replace(
+            previous,
+            unchecked_indexes=previous.unchecked_indexes | result.unchecked_indexes,
+            unmatched_mask=previous.unmatched_mask & ~(1 << table_index),
+        )
         if admission.unchecked_indexes:
             self._unchecked_indexes[worker_id] = admission.unchecked_indexes
-        return admission
+        if admission.unmatched_mask:
+            self._probations[worker_id] = admission
+        if result.is_unchecked:
+            self._count_unchecked_worker(worker_id)
+        self._admit_worker(worker_id, admission)
+
+    def _count_unchecked_worker(self, worker_id: str) -> None:
+        if worker_id not in self._counted_ids:
+            self._counted_ids.add(worker_id)
+            self._history.record_unchecked_worker()

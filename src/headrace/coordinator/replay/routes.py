@@ -12,13 +12,27 @@ Route = dict[int, str]
 
 
 class RoutePlanner:
-    """`indexes` are the stages before one table."""
+    """Plans the routes of one table.
+
+    Attributes:
+        indexes: The stages before the table.
+        user_indexes: Those that compute values for it.
+        unmatched_ids: The workers on probation whose check is running. They count as candidates.
+    """
 
     def __init__(self, hosts: StageHosts, scheduler: Scheduler, table_index: int) -> None:
         self._hosts = hosts
         self._membership = hosts.membership
         self._scheduler = scheduler
         self.indexes = hosts.membership.tree.get_path(table_index)[:-1] or (0,)
+        stages = ((index, hosts.membership.stages[index]) for index in self.indexes)
+        self.user_indexes = [
+            i for i, stage in stages if not (stage.kind in ("fetch", "write") or stage.is_implicit)
+        ]
+        self.unmatched_ids: set[str] = set()
+
+    def is_candidate(self, worker_id: str) -> bool:
+        return worker_id in self._membership.candidate_ids or worker_id in self.unmatched_ids
 
     def plan_route(self, main_id: str, variant: int, *, may_use_candidates: bool) -> Route | None:
         """Return a route on which `main_id` runs each stage that it can, or None if there is none.
@@ -49,7 +63,7 @@ class RoutePlanner:
         """Return `route` with admitted workers in place of its candidates."""
         control: Route = {}
         for index, worker_id in route.items():
-            if worker_id not in self._membership.candidate_ids:
+            if not self.is_candidate(worker_id):
                 control[index] = worker_id
             elif helper_id := self._select_helper(index, variant, may_use_candidates=False):
                 control[index] = helper_id
@@ -69,8 +83,7 @@ class RoutePlanner:
         ]
 
     def _list_admitted_ids(self, index: int) -> Iterator[str]:
-        is_candidate = self._membership.candidate_ids.__contains__
-        return filterfalse(is_candidate, self._membership.workers_by_stage[index])
+        return filterfalse(self.is_candidate, self._membership.workers_by_stage[index])
 
     def _select_helper(self, index: int, rank: int, may_use_candidates: bool) -> str | None:
         """Prefer an admitted worker that takes ordinary inputs, and then any admitted one."""

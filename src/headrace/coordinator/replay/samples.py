@@ -2,6 +2,7 @@
 
 import heapq
 from collections import Counter, deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -65,6 +66,15 @@ class Sample:
 
         return sorted(positions, key=rank_position)
 
+    def count_first_group(self, positions: list[int], min_row_count: int) -> int:
+        """Return how many of `positions` have `min_row_count` rows, or else the maximum."""
+        row_count = 0
+        for input_count, position in enumerate(positions[:MAX_FIRST_GROUP_COUNT], start=1):
+            row_count += self.row_counts.get(position, 0)
+            if row_count >= min_row_count:
+                return input_count
+        return MAX_FIRST_GROUP_COUNT
+
     def record_outputs(self, results: dict[int, CanaryResult]) -> None:
         outputs = {key: item for key, item in results.items() if isinstance(item, OutputFiles)}
         if outputs.keys() - self.replayed_outputs.keys():
@@ -81,12 +91,13 @@ class RecentOutputs:
 
     Attributes:
         commit_count: The number of bundles with rows so far.
+        random_paths: Those of all its samples.
     """
 
     def __init__(self) -> None:
         self.commit_count = 0
         self._bundles: deque[Bundle] = deque(maxlen=_RECENT_BUNDLE_COUNT)
-        self._random_paths: set[FieldPath] = set()
+        self.random_paths: set[FieldPath] = set()
         self._loss_counts: Counter[int] = Counter()
         self._death_counts: Counter[int] = Counter()
         # The inputs that have changed since their commit.
@@ -101,10 +112,10 @@ class RecentOutputs:
     def remove_inputs(self, positions: BitMap) -> None:
         self._outdated |= positions
 
-    def select_sample(self) -> Sample:
-        """Return the latest outputs that have the fewest rows, but some."""
+    def select_sample(self, bundles: Sequence[Bundle] = ()) -> Sample:
+        """Return the outputs that have the fewest rows, but some: of `bundles`, or the latest."""
         outputs: list[tuple[int, int, Bundle]] = []
-        for bundle in reversed(self._bundles):
+        for bundle in (item for item in reversed(bundles or self._bundles) if item.row_counts):
             row_counts = map(sum, zip(*bundle.row_counts, strict=True))
             pairs = (item for item in zip(row_counts, bundle.positions, strict=True) if item[0])
             pairs = (item for item in pairs if item[1] not in self._outdated)
@@ -113,4 +124,4 @@ class RecentOutputs:
         row_counts_by_position = {position: row_count for row_count, position, _ in outputs}
         files = {position: bundle.locate_output(position) for _, position, bundle in outputs}
         counts = self._loss_counts, self._death_counts
-        return Sample(list(files), row_counts_by_position, files, self._random_paths, *counts)
+        return Sample(list(files), row_counts_by_position, files, self.random_paths, *counts)

@@ -13,6 +13,7 @@ from typing import Literal, NamedTuple
 from pyroaring import BitMap
 
 from headrace.coordinator.events import Differences, FieldPath
+from headrace.coordinator.replay.ballot import Ballot
 from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.runner import (
     ReplayLostError,
@@ -60,6 +61,8 @@ class Trial(RouteRunner):
     second_group_s: float
     # Selects the admitted workers that share its inputs, or arbitrate for candidates.
     variant: int = 0
+    # If set, it has run the first group on `route`, or is running it.
+    ballot: Ballot | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -97,7 +100,9 @@ class Trial(RouteRunner):
         return verdict._replace(positions=tuple(self.positions))
 
     def _run_trial(self) -> Steps[Verdict]:
-        if self.max_row_count:
+        if self.ballot:
+            outputs = yield from self._take_ballot_outputs(self.ballot)
+        elif self.max_row_count:
             outputs = yield from self._run_first_inputs()
         else:
             outputs = yield from self._run_next_inputs(self.first_count)
@@ -121,6 +126,13 @@ class Trial(RouteRunner):
         if further_outputs := (yield from self._run_next_inputs(max(group_count - known_count, 0))):
             return (yield from self._judge_outputs(outputs | further_outputs))
         return verdict
+
+    def _take_ballot_outputs(self, ballot: Ballot) -> Steps[Outputs]:
+        outputs = yield from ballot.wait_for_outputs()
+        if not (outputs := {key: outputs[key] for key in self.positions if key in outputs}):
+            raise ReplayLostError
+        self._unstarted = [key for key in self.positions if key not in outputs]
+        return outputs
 
     def _run_next_inputs(self, count: int) -> Steps[Outputs]:
         """Run the next `count` inputs, except those that an earlier trial has run whole."""
@@ -236,7 +248,7 @@ class Trial(RouteRunner):
         """
         alternatives = [differences, (yield from self._compare_outputs(control_outputs, outputs))]
         roles: list[CanaryRole] = ["repeated_replay", "fresh_replay"]
-        renewed_ids = self.context.hosts.membership.candidate_ids.intersection(self.route.values())
+        renewed_ids = list(filter(self.context.routes.is_candidate, self.route.values()))
         for role in roles:
             if any(map(self._is_explained, alternatives)):
                 break

@@ -16,6 +16,7 @@ from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S, JobReplay
+from headrace.coordinator.replay.probation import Probation
 from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.replay.samples import (
@@ -45,6 +46,7 @@ _MINORITY_TIMEOUT_S = 15.0
 _BORROW_TIMEOUT_S = 120.0
 
 _CHECKING = "comparing the rows of the workers that have joined with those of the table"
+_ELECTING = "comparing the rows of the workers with each other before the first commit"
 _UNCHECKED = "a worker has joined unchecked, because it could run no committed input again"
 _REMEDY = (
     "Give the worker the same models, libraries and environment as the others, or list a column "
@@ -82,6 +84,8 @@ class CheckResult(NamedTuple):
     unchecked_indexes: frozenset[int] = frozenset()
     # The worker computes values for the table, but nothing could be compared.
     is_unchecked: bool = False
+    # No rows exist to compare with yet, so it is admitted on probation.
+    is_unmatched: bool = False
 
 
 class WorkerChecks:
@@ -90,6 +94,7 @@ class WorkerChecks:
     Args:
         finish_check: Called when the table no longer keeps a candidate from the run.
         exclude_worker: Called with a candidate that differs, its fault and the time.
+        restart_worker: Called with a worker whose probation has failed, and the time.
 
     Attributes:
         is_commit_blocked: The caller sets it while the run is paused, so that no commit will come.
@@ -108,15 +113,27 @@ class WorkerChecks:
         limits: CallLimits,
         replay: JobReplay,
         snapshot: RunSnapshot,
+        outstanding: BitMap,
         *,
         finish_check: Callable[[str, CheckResult], None],
         exclude_worker: Callable[[WorkerSpec, str, float], None],
+        restart_worker: Callable[[WorkerSpec, float], None],
     ) -> None:
         self.notice = self.fault = ""
         self.is_commit_blocked = False
         self.missing_voter_counts: dict[int, int] = {}
         self.differing_ids: set[str] = set()
         self.recent_outputs = RecentOutputs()
+        self.probation = Probation(
+            context,
+            limits,
+            job.electorate,
+            self.recent_outputs,
+            outstanding,
+            max_row_count=CHECKED_ROW_COUNT,
+            may_elect=self._may_elect,
+        )
+        self._restart_worker = restart_worker
         self._job = job
         self._context = context
         self._limits = limits
@@ -125,6 +142,7 @@ class WorkerChecks:
         self._exclude_worker = exclude_worker
         self._membership = context.hosts.membership
         self._has_table_sample = snapshot.needs_replay or snapshot.needs_sample
+        self._has_failed_table_sample = False
         self._recent_sample: Sample | None = None
         self._sample_expiry_s = -math.inf
         self._candidates: dict[str, _Candidate] = {}
@@ -145,10 +163,11 @@ class WorkerChecks:
         `is_candidate` says that the worker reports an unfinished check of an earlier coordinator.
         """
         worker_id = spec.worker_id
-        has_outputs = self._has_table_sample or self.recent_outputs.commit_count
+        probation = self.probation
+        has_outputs = self._has_table_sample or probation.is_electing or not probation.is_undecided
         indexes = self._list_user_indexes(spec)
         if not (is_candidate or (indexes and has_outputs)):
-            return CheckResult(is_unchecked=bool(indexes))
+            return CheckResult(is_unmatched=bool(indexes))
         verdict = self._excluding_verdicts.pop(worker_id, None)
         self._candidates[worker_id] = _Candidate(spec, TrialGroup(self._context), verdict=verdict)
         self._due_ids.add(worker_id)
@@ -156,6 +175,8 @@ class WorkerChecks:
 
     def remove_worker(self, worker_id: str) -> None:
         self._candidates.pop(worker_id, None)
+        self._context.routes.unmatched_ids.discard(worker_id)
+        self.probation.remove_worker(worker_id)
 
     def remove_inputs(self, positions: BitMap) -> None:
         """Compare no worker with the stored rows of inputs that have changed."""
@@ -168,6 +189,7 @@ class WorkerChecks:
                 self._job.exclusions.revoke_exclusion(worker_id)
         self.differing_ids.clear()
         self.recent_outputs.remove_inputs(positions)
+        self.probation.remove_inputs(positions)
         self._sample_expiry_s = -math.inf
         if self._replay.sample:
             self._replay.sample.remove_inputs(positions)
@@ -175,6 +197,7 @@ class WorkerChecks:
     def waive_checks(self) -> None:
         """Pass all candidates, because the table accepts no further row."""
         self.missing_voter_counts = {}
+        self._start_probation_checks()
         for candidate in list(self._candidates.values()):
             self._finish_check(candidate, CheckResult())
 
@@ -188,14 +211,32 @@ class WorkerChecks:
         if candidates and all(candidate.verdict for candidate in candidates):
             worker_id = candidates[0].spec.worker_id
             return f"waiting for another worker than {worker_id}: {self.get_fault(worker_id)}", True
+        if self.probation.is_electing:
+            return _ELECTING, False
         return (_CHECKING, False) if candidates else None
 
     def request_advance(self) -> None:
         """Let the next `advance` visit all candidates. Call it at each tick."""
         self._due_ids.update(self._candidates)
         self._is_tick_due = True
+        self.probation.request_advance()
 
     def advance(self) -> None:
+        if self._is_tick_due:
+            self.probation.record_shares()
+            for worker_id in self.probation.list_overdue_workers():
+                self._end_probation(worker_id)
+        self._advance_candidates()
+        while self.probation.take_due():
+            self._advance_probation()
+            self._advance_candidates()
+        self.fault = self.fault or self.probation.fault
+
+    def count_missing_voters(self) -> dict[int, int]:
+        """Return by stage index how many more workers must join, while the job borrows some."""
+        return self.probation.missing_voter_counts | self.missing_voter_counts
+
+    def _advance_candidates(self) -> None:
         if not (self._due_ids or self._is_tick_due):
             return
         unserved_count = len(self._context.routes.list_unserved_indexes())
@@ -273,12 +314,51 @@ class WorkerChecks:
 
     def _list_user_indexes(self, spec: WorkerSpec) -> list[int]:
         """Return the worker's stages that compute values for the table."""
-        stages = ((i, self._membership.stages[i]) for i in self._context.routes.indexes)
-        return [
-            index
-            for index, stage in stages
-            if not (stage.kind in ("fetch", "write") or stage.is_implicit) and spec.can_run(stage)
-        ]
+        stages = self._membership.stages
+        return [i for i in self._context.routes.user_indexes if spec.can_run(stages[i])]
+
+    def _may_elect(self) -> bool:
+        has_matched = self._replay.sample and self._replay.sample.has_matched
+        is_needed = not self._has_table_sample or self._has_failed_table_sample
+        return is_needed and not (has_matched or self.recent_outputs.commit_count)
+
+    def _advance_probation(self) -> None:
+        probation = self.probation
+        was_electing = probation.is_electing
+        if result := probation.advance_election():
+            self._start_probation_checks()
+            for route in result.routes:
+                self._admit_route(route)
+            for worker_id in [] if result.routes else list(probation.workers):
+                self._record_skipped_check(worker_id, "the workers could not repeat their inputs")
+                self._finish_check(self._candidates[worker_id], CheckResult(is_unchecked=True))
+        lone_ids = probation.resolve_reports()
+        if was_electing and not probation.is_electing:
+            self._due_ids.update(self._candidates)
+        if not probation.is_undecided:
+            self._start_probation_checks()
+        for worker_id in lone_ids:
+            candidate = self._candidates.get(worker_id) or self._add_candidate(worker_id)
+            used_indexes = probation.workers[worker_id].stage_indexes
+            indexes = frozenset(self._list_user_indexes(candidate.spec)) - used_indexes
+            self._finish_check(candidate, CheckResult(indexes, is_unchecked=True))
+
+    def _start_probation_checks(self) -> None:
+        if len(self.probation.workers) > len(self._context.routes.unmatched_ids):
+            for worker_id in self.probation.workers.keys() - self._candidates.keys():
+                self._add_candidate(worker_id)
+
+    def _add_candidate(self, worker_id: str) -> _Candidate:
+        """Check a worker on probation. It keeps its inputs meanwhile."""
+        candidate = _Candidate(self.probation.workers[worker_id].spec, TrialGroup(self._context))
+        self._candidates[worker_id] = candidate
+        self._context.routes.unmatched_ids.add(worker_id)
+        self._due_ids.add(worker_id)
+        return candidate
+
+    def _end_probation(self, worker_id: str) -> None:
+        """Discard all that the worker has computed, and let it join again as a candidate."""
+        self._restart_worker(self.probation.workers[worker_id].spec, self._context.time_s)
 
     def _advance_candidate(self, candidate: _Candidate, unserved_count: int) -> None:
         if candidate.trials.needs_trial and self._is_trial_due(candidate, unserved_count):
@@ -305,8 +385,11 @@ class WorkerChecks:
             return
         if indexes and not sample.row_counts and self._must_match(candidate):
             return
-        if not (sample.row_counts and indexes):
-            self._finish_check(candidate, CheckResult(is_unchecked=bool(indexes)))
+        if not indexes:
+            self._finish_check(candidate, CheckResult())
+            return
+        if not sample.row_counts:
+            self._finish_without_rows(candidate)
             return
         if any(self._limits.awaits_share(worker_id, index) for index in indexes):
             return
@@ -327,23 +410,28 @@ class WorkerChecks:
         # A worker that returns from an exclusion meets other workers and inputs.
         exclusion_count = self._job.history.event_counts["worker_excluded"]
         variant = candidate.trials.start_count + exclusion_count
-        if route := context.routes.plan_route(worker_id, variant, may_use_candidates=True):
+        route = context.routes.plan_route(worker_id, variant, may_use_candidates=True)
+        if ballot := self.probation.ballots.pop(worker_id, None):
+            route, ballot.request_advance = ballot.route, partial(self._mark_due, worker_id)
+        if route:
             # An input that has changed must not be in the first group of each trial.
             turn_count = candidate.difference_count + exclusion_count
             offset = turn_count * MAX_FIRST_GROUP_COUNT % len(positions)
             positions = positions[offset:] + positions[:offset]
             positions = sample.order_positions(positions, prefers_new=True)
             has_failed = candidate.failed_commit_count is not None
+            first_count = sample.count_first_group(positions, CHECKED_ROW_COUNT)
             trial = Trial(
                 context=context,
                 route=route,
                 sample=sample,
                 positions=positions,
-                first_count=len(positions) if has_failed else _count_first_group(sample, positions),
+                first_count=len(positions) if has_failed else first_count,
                 start_s=context.time_s,
                 second_group_s=_SECOND_GROUP_S,
                 max_row_count=CHECKED_ROW_COUNT,
                 variant=variant,
+                ballot=ballot,
                 request_advance=partial(self._mark_due, worker_id),
             )
             candidate.sample = sample
@@ -358,8 +446,10 @@ class WorkerChecks:
         self._due_ids.add(worker_id)
 
     def _select_sample(self) -> Sample | None:
-        """Return None while the table's sample is being read."""
+        """Return None while the table's sample is being read, or the workers elect one."""
         if not self.recent_outputs.commit_count:
+            if self.probation.reference or self.probation.is_electing:
+                return self.probation.reference
             return self._replay.sample if self._has_table_sample else Sample([], {})
         if self._context.time_s >= self._sample_expiry_s:
             self._recent_sample = self.recent_outputs.select_sample()
@@ -371,7 +461,9 @@ class WorkerChecks:
         time_s = self._context.time_s
         if verdict.kind == "equal":
             self._share_deadlines_s.clear()
-            self._accept_route(candidate, verdict.route)
+            # It may have a new share.
+            candidate.verdict, candidate.next_trial_s = None, -math.inf
+            self._admit_route(verdict.route)
             return
         self._sample_expiry_s = time_s
         if verdict.kind == "lost" or candidate.sample is None:
@@ -393,9 +485,8 @@ class WorkerChecks:
             reason = failure and f"stage {failure.stage!r} raised {failure.format_error()}"
             self._skip_check(candidate, reason or "the inputs gave no rows")
 
-    def _accept_route(self, candidate: _Candidate, route: Route) -> None:
+    def _admit_route(self, route: Route) -> None:
         """Admit each candidate on `route` for which it has all stages with a share."""
-        candidate.verdict, candidate.next_trial_s = None, -math.inf  # It may have a new share.
         for member in filter(None, map(self._candidates.get, dict.fromkeys(route.values()))):
             worker_id = member.spec.worker_id
             indexes = [i for i in self._list_user_indexes(member.spec) if route[i] != worker_id]
@@ -407,12 +498,20 @@ class WorkerChecks:
 
     def _record_difference(self, candidate: _Candidate, verdict: Verdict) -> None:
         worker_id, time_s = candidate.spec.worker_id, self._context.time_s
-        admitted_ids = self._membership.workers.keys() - self._membership.candidate_ids
-        other_ids = set(verdict.route.values()) - admitted_ids - {worker_id}
+        members, is_candidate = self._membership.workers, self._context.routes.is_candidate
+        other_ids = {
+            key for key in verdict.route.values() if key not in members or is_candidate(key)
+        }
+        other_ids.discard(worker_id)
+        if is_on_probation := worker_id in self.probation.workers:
+            self.probation.record_difference(worker_id)
         if verdict.has_control and not other_ids:
             self._excluding_verdicts[worker_id] = verdict
             self._excluded_ids.add(worker_id)
             self._exclude_worker(candidate.spec, _describe_verdict(verdict), time_s)
+            return
+        if is_on_probation:
+            self._end_probation(worker_id)
             return
         # Before the job's replay has ended, the cause is more likely the pipeline.
         if self._replay.has_verdict and not candidate.has_event:
@@ -430,25 +529,39 @@ class WorkerChecks:
         if candidate.verdict or self._must_match(candidate):
             candidate.next_trial_s = self._context.time_s + _DIFFERENCE_DELAY_S
             return
+        self._record_skipped_check(candidate.spec.worker_id, reason)
+        self._finish_without_rows(candidate)
+
+    def _record_skipped_check(self, worker_id: str, reason: str) -> None:
         self.notice = _UNCHECKED
         text = f"the worker joined unchecked, because it could run no committed input: {reason}"
-        self._job.history.record_event("replay", text, worker_id=candidate.spec.worker_id)
-        self._finish_check(candidate, CheckResult(is_unchecked=True))
+        self._job.history.record_event("replay", text, worker_id=worker_id)
 
     def _finish_check(self, candidate: _Candidate, result: CheckResult) -> None:
-        self.remove_worker(candidate.spec.worker_id)
-        self.differing_ids.discard(candidate.spec.worker_id)
-        self._excluded_ids.discard(candidate.spec.worker_id)
-        self._report_result(candidate.spec.worker_id, result)
+        worker_id = candidate.spec.worker_id
+        producer = self.probation.workers.get(worker_id)
+        if producer and not producer.stage_indexes.isdisjoint(result.unchecked_indexes):
+            self._end_probation(worker_id)  # It has lost its share of a stage that it has run.
+            return
+        del self._candidates[worker_id]
+        self._context.routes.unmatched_ids.discard(worker_id)
+        self.differing_ids.discard(worker_id)
+        self._excluded_ids.discard(worker_id)
+        if producer and result.is_unmatched:
+            return
+        if producer:
+            self.probation.record_match(producer.probation_id)
+        self._report_result(worker_id, result)
 
-
-def _count_first_group(sample: Sample, positions: list[int]) -> int:
-    row_count = 0
-    for input_count, position in enumerate(positions[:MAX_FIRST_GROUP_COUNT], start=1):
-        row_count += sample.row_counts[position]
-        if row_count >= CHECKED_ROW_COUNT:
-            return input_count
-    return MAX_FIRST_GROUP_COUNT
+    def _finish_without_rows(self, candidate: _Candidate) -> None:
+        """Admit a candidate for which nothing could be compared: on probation, if that can help."""
+        self._has_failed_table_sample = True
+        has_stages = bool(self._list_user_indexes(candidate.spec))
+        is_unmatched = has_stages and self.probation.is_undecided
+        result = CheckResult(
+            is_unchecked=has_stages and not is_unmatched, is_unmatched=is_unmatched
+        )
+        self._finish_check(candidate, result)
 
 
 def _describe_verdict(verdict: Verdict) -> str:

@@ -167,6 +167,10 @@ class Scheduler:
     def set_share(self, worker_id: str, has_share: bool) -> None:
         self._demand.set_suspended(worker_id, "concurrency", not has_share)
 
+    def exclude_from_copies(self, list_positions: Callable[[], BitMap]) -> None:
+        """Copy no input that `list_positions` returns: it is finished, but has no outcome yet."""
+        self._speculator.list_finished_positions = list_positions
+
     def set_record_size(self, record_bytes: int) -> None:
         """Keep leases within one message, because a worker asks again after each `GrantLease`."""
         fitting_count = int(0.9 * LEASE_MESSAGE_BYTES / max(record_bytes, 1))

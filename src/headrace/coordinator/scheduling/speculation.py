@@ -1,6 +1,7 @@
 """Finds the inputs that another worker would finish sooner, and the idle workers to run them."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
@@ -70,6 +71,7 @@ class Speculator:
         self._backoffs: list[tuple[float, BitMap]] = []
         # Inputs that have timed out. They make any holder look slow, so that is no reason to copy.
         self.hanging = BitMap()
+        self.list_finished_positions: Callable[[], BitMap] = BitMap
 
     def add_worker(self, worker_id: str) -> None:
         self._workers[worker_id] = _Progress(self._now_s, self._now_s)
@@ -141,7 +143,7 @@ class Speculator:
             return [], set()
         self._backoffs = [item for item in self._backoffs if self._now_s < item[0]]
         excluded = BitMap.union(
-            BitMap(),
+            self.list_finished_positions(),
             self._leases.exclusive,
             *(positions for _, positions in self._backoffs),
             *(self._leases.get_positions(key) for key, reason in reasons.items() if not reason),

@@ -94,6 +94,14 @@ class Admission(Struct, frozen=True, array_like=True):
     # The stages that the check has omitted, because the worker had no share of their calls or
     # their tables had no work.
     unchecked_indexes: frozenset[int] = frozenset()
+    # The tables that had no rows to check it with, and for which it has matched no other worker.
+    unmatched_mask: int = 0
+    # It is among the `producer_ids` of all rows that the worker has while that mask is not 0.
+    probation_id: str = ""
+
+    @property
+    def producer_ids(self) -> frozenset[str]:
+        return frozenset([self.probation_id] if self.unmatched_mask else ())
 
 
 class Register(Struct, tag=True):
@@ -217,6 +225,8 @@ class ReportBundle(RunMessage):
     """Ask for `bundle` to be committed. Reporting it twice is harmless."""
 
     bundle: Bundle
+    # The `Admission.probation_id` of each unmatched worker that has had rows of its inputs.
+    producer_ids: frozenset[str] = frozenset()
 
 
 class ReportParts(RunMessage):
@@ -225,6 +235,8 @@ class ReportParts(RunMessage):
     position: int
     stored_parts: list[PartId]
     rejected_parts: list[PartId] = []
+    # As in `ReportBundle`, for `stored_parts`.
+    producer_ids: frozenset[str] = frozenset()
 
 
 class ReportRewrite(RunMessage):
@@ -318,7 +330,7 @@ class StartRun(RunMessage):
 
 
 class AdmitWorker(RunMessage):
-    """End the worker's check. It precedes the worker's first lease."""
+    """End the worker's check, before its first lease, or its probation for a table."""
 
     admission: Admission
 

@@ -89,6 +89,8 @@ class Transfer(_Message):
     split_options: dict[int, SplitOptions] = {}
     # For the attempts that do not run for all tables.
     table_masks: dict[int, int] = {}
+    # For the attempts that have any, including the sender: see `ReportBundle.producer_ids`.
+    producer_ids: dict[int, frozenset[str]] = {}
     # The `Attempt.source_row` of those that are new on the link, unless they are only written.
     source_rows: dict[int, bytes] = {}
 

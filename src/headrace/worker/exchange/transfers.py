@@ -111,6 +111,9 @@ class Sender:
                     transfer.source_rows[attempt.attempt_id] = row
             self._links.attach_attempt(link, attempt)
             transfer.writers[attempt.attempt_id] = attempt.writer
+            if attempt.producer_ids or context.admission.unmatched_mask:
+                producer_ids = attempt.producer_ids | context.admission.producer_ids
+                transfer.producer_ids[attempt.attempt_id] = producer_ids
             if attempt.hosts:
                 transfer.hosts[attempt.attempt_id] = attempt.hosts
             if attempt.role != "ordinary":
@@ -291,6 +294,8 @@ class Receiver:
                 attempt.table_mask = transfer.table_masks.get(segment.attempt_id, all_tables)
                 self._flow.add_attempt(attempt)
             attempt.source_row = transfer.source_rows.get(segment.attempt_id, attempt.source_row)
+            if producer_ids := transfer.producer_ids.get(segment.attempt_id):
+                attempt.producer_ids |= producer_ids
             if split_options := transfer.split_options.get(segment.attempt_id):
                 attempt.split_options = split_options
             self._links.attach_attempt(link, attempt)

@@ -35,6 +35,7 @@ from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.dataflow import Dataflow
+from headrace.worker.execution.attempts.producers import ProducerLog
 from headrace.worker.execution.attempts.stored_parts import PartRelay
 from headrace.worker.execution.pools.write_pool import WritePool
 
@@ -96,13 +97,14 @@ class BundleTracker:
         self._flush_deadline_s = -math.inf
         # By bundle id: the attempts of bundles that await the coordinator, or with their table's
         # index the writer.
-        self._reported: dict[str, tuple[Bundle, list[int]]] = {}
+        self._reported: dict[str, tuple[ReportBundle, list[int]]] = {}
         self._rewriting: dict[str, tuple[int, list[int]]] = {}
         # The bundles that the coordinator has accepted but not committed. They have no attempts.
         self._held: dict[str, Bundle] = {}
         self._held_bytes = 0
         flow.settle_listeners.append(self._discard_attempts)
-        self.parts = PartRelay(context, flow)
+        self._producers = ProducerLog(context, flow)
+        self.parts = PartRelay(context, flow, self._producers)
         if pool is not None:
             pool.prepare_writer = self._update_part_scope
             pool.dispatch_listener, pool.volatile_ids = self._record_segments, self.volatile_ids
@@ -228,8 +230,10 @@ class BundleTracker:
                 )
                 self._flow.settle_attempts([attempt.attempt_id], files)
         else:
-            self._reported[message.bundle.bundle_id] = (message.bundle, attempt_ids)
-            self._context.send_to_coordinator(ReportBundle(self._context.run_id, message.bundle))
+            producer_ids = self._producers.list_bundle_producers(attempt_ids)
+            report = ReportBundle(self._context.run_id, message.bundle, producer_ids)
+            self._reported[message.bundle.bundle_id] = (report, attempt_ids)
+            self._context.send_to_coordinator(report)
 
     def handle_resolution(self, message: ResolveBundle) -> None:
         if not message.is_held and (held_bundle := self._held.pop(message.bundle_id, None)):
@@ -238,7 +242,8 @@ class BundleTracker:
                 self._context.send_to_coordinator(ReturnInputs(self._context.run_id, positions))
         if message.bundle_id not in self._reported:
             return
-        bundle, attempt_ids = self._reported.pop(message.bundle_id)
+        report, attempt_ids = self._reported.pop(message.bundle_id)
+        bundle = report.bundle
         limit_bytes = _HELD_MEMORY_SHARE * self._context.spec.memory_bytes
         if message.is_held and self._held_bytes < limit_bytes:
             self._held[bundle.bundle_id] = bundle
@@ -266,8 +271,10 @@ class BundleTracker:
 
     def repeat_reports(self) -> None:
         self.parts.repeat_reports()
-        for bundle in (*self._held.values(), *(bundle for bundle, _ in self._reported.values())):
+        for bundle in self._held.values():
             self._context.send_to_coordinator(ReportBundle(self._context.run_id, bundle))
+        for report, _ in self._reported.values():
+            self._context.send_to_coordinator(report)
 
     @property
     def _open_count(self) -> int:
@@ -326,6 +333,9 @@ class BundleTracker:
 
     def _discard_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
         if attempt_ids := [a.attempt_id for a in attempts if a.attempt_id in self.volatile_ids]:
+            self._producers.record_discarded(
+                a for a in attempts if a.attempt_id in self.volatile_ids
+            )
             self._remove_attempts(attempt_ids)
             self._send_to_writer(DiscardAttempts(attempt_ids))
 

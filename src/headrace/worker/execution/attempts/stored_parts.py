@@ -11,6 +11,7 @@ from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.dataflow import Dataflow
+from headrace.worker.execution.attempts.producers import ProducerLog
 
 # Storing takes about 4 ms of CPU time per MB, so this rate per core costs 1% of a job that loses no
 # worker. See journal/stored-parts.md.
@@ -18,7 +19,8 @@ _MAX_BYTES_PER_CORE_S = 2.5e6
 
 
 class PartRelay:
-    def __init__(self, context: RunContext, flow: Dataflow) -> None:
+    def __init__(self, context: RunContext, flow: Dataflow, producers: ProducerLog) -> None:
+        self._producers = producers
         self._context = context
         self._flow = flow
         self._is_used = any(stage.is_splittable for stage in context.stages)
@@ -52,12 +54,13 @@ class PartRelay:
 
     def record_part(self, part: PartId) -> None:
         """Report a durable part, and keep it for a retry on this worker."""
-        self._report_parts(part.position, [part])
+        producer_ids = self._report_parts(part.position, [part])
         attempts = [a for a in self._flow.attempts.values() if a.position == part.position]
         if attempts:
             self._local_parts.setdefault(part.position, []).append(part)
         for attempt in attempts:
-            if attempt.record:
+            # A retry would not know that the part has rows of peers on probation.
+            if attempt.record and producer_ids <= self._context.admission.producer_ids:
                 attempt.record.stored_parts += (part,)
 
     def repeat_reports(self) -> None:
@@ -65,8 +68,13 @@ class PartRelay:
         for position, parts in self._local_parts.items():
             self._report_parts(position, parts)
 
-    def _report_parts(self, position: int, parts: list[PartId]) -> None:
-        self._context.send_to_coordinator(ReportParts(self._context.run_id, position, list(parts)))
+    def _report_parts(self, position: int, parts: list[PartId]) -> frozenset[str]:
+        """Return their `producer_ids`."""
+        context, producer_ids = self._context, self._producers.list_part_producers(position)
+        context.send_to_coordinator(
+            ReportParts(context.run_id, position, list(parts), producer_ids=producer_ids)
+        )
+        return producer_ids
 
     def _handle_settled(self, attempts: list[Attempt], result: AttemptResult) -> None:
         for attempt in attempts if self._local_parts else ():

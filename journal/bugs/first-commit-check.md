@@ -1,0 +1,36 @@
+# A worker that differed committed rows before the table's first commit
+
+**Found by** an independent test of the cluster. [The check of a joining worker](../worker-check.md) left it as an assumption.
+
+**How it showed.** One worker of a table's first job had another environment variable. 108 of 1,200 rows were wrong, and the job succeeded.
+
+**Cause.** A worker was compared only with committed rows, so those that joined before the first commit were never compared.
+
+**Fix.** Such a worker is admitted *on probation*, and works at once. Its probation id follows its rows to the writer, which reports the ids with each
+bundle and stored part. The coordinator accepts one only after all of those workers have matched, and rejects it if one differs or leaves.
+
+1. The first held bundle or part names an input. Up to 7 workers of each stage compute its first rows as a *ballot*, and a majority decides.
+2. Every other worker is checked against the winning rows, like one that joins later. It has run the input meanwhile.
+3. A field is random only if it varies for most voters, because a faulty device can vary too.
+4. Without a majority the job borrows a worker of another job, waits 15 s for a new one, or fails.
+
+A worker that is alone in its stages commits without a replay. The same probation applies after `on_change="keep"`, and if no committed input can run again.
+
+| Option | Verdict |
+|---|---|
+| Let all workers run one new input first, and admit the majority | Not built. It delays the start, and an input that kills its worker would kill all of them |
+| Admit one worker, and check the others against its first commit | Not built. They would idle, and a faulty first worker would decide |
+| Hold the first commit, and reopen the run after a difference | Not built. Without each bundle's workers, any worker that dies before its check voids the work of all |
+| Use the first bundle as the reference | Not built. Two faulty workers of five would match each other, and its writer cannot tell who computed one input |
+| Check the other workers after the vote | Built first. With long inputs they committed two inputs later than the voters, which short-lived workers do not reach |
+| Leave out a voter whose ballots have failed for 15 s | Built first. After an outage, the first worker to retry won alone. Failures now count from the first ballot that succeeds |
+
+**Cost.** Each of several workers runs the first rows of one input again, or of up to 4 short ones, and the first commit waits for that. A random column costs each voter
+one more run, and a model load if it is random per process. A worker that is lost or drained before its check loses its work so far.
+A column that depends on the machine needs `volatile_columns` from the first job on. A voter that never answers delays the first commit by at least 120 s.
+
+**Limits.** With more than 7 workers in a stage, the voters are a sample. Outputs without rows are committed unchecked once most voters agree that an input has none.
+A part's file does not name its workers. If a differing worker and the coordinator both die between its first part and its check, the next coordinator uses that part.
+
+**Test.** `tests/coordinator/test_first_commit.py`, `test_worker_that_is_faulty_before_the_first_commit_commits_no_row` in `tests/simulation/test_faulty_worker.py`,
+and `test_worker_that_differs_before_the_first_commit_is_excluded` in `tests/faults/test_worker_check.py`.

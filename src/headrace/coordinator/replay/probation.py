@@ -1,0 +1,364 @@
+"""Holds what unmatched workers have computed for one table, until they have matched others.
+
+A worker that joins while no rows exist to check it with is admitted on probation. It works at once,
+and its `Admission.probation_id` follows its rows into each bundle and stored part.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from itertools import islice
+from typing import Literal, NamedTuple
+
+from pyroaring import BitMap
+
+from headrace.coordinator.logs import redact_and_truncate
+from headrace.coordinator.replay.ballot import Ballot
+from headrace.coordinator.replay.election import Election, ElectionResult
+from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S
+from headrace.coordinator.replay.runner import TrialContext
+from headrace.coordinator.replay.samples import MAX_FIRST_GROUP_COUNT, RecentOutputs, Sample
+from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.electorate import Electorate
+from headrace.protocol.messages.control import ReportBundle, ReportParts
+from headrace.protocol.messages.job import WorkerSpec
+
+# After a tie, the job waits this long for a further worker, or for one of another job.
+_TIE_TIMEOUT_S, _BORROW_TIMEOUT_S = 15.0, 120.0
+# A check may wait for a running input, and then takes as long itself.
+_BUSY_TIME_FACTOR = 3
+
+_NO_MAJORITY = (
+    "the workers compute different rows for the same input, and no majority agrees: {}. No row was "
+    "committed. Give all workers the same models, libraries and environment, or list a column that "
+    "may differ in write_delta(volatile_columns=...)"
+)
+
+Report = ReportBundle | ReportParts
+
+
+class HeldReport(NamedTuple):
+    worker_id: str
+    report: Report
+    start_s: float
+
+
+@dataclass(eq=False)
+class _Producer:
+    spec: WorkerSpec
+    probation_id: str
+    # The stages of the user that it has had a share of, and so may have run.
+    stage_indexes: set[int]
+
+
+class Probation:
+    """While `take_due`, call `advance_election` and `resolve_reports`.
+
+    Args:
+        may_elect: Returns whether the table has no rows with which a worker could be checked.
+
+    Attributes:
+        reference: Rows of workers that have matched. They stand in for the table's first rows.
+        ballots: By worker id, from the election of `reference`. A check takes its worker's.
+        fault: Set if no majority of the workers agrees. The job must fail with this message.
+        missing_voter_counts: As in `WorkerChecks`.
+    """
+
+    def __init__(
+        self,
+        context: TrialContext,
+        limits: CallLimits,
+        electorate: Electorate,
+        recent_outputs: RecentOutputs,
+        outstanding: BitMap,
+        *,
+        max_row_count: int,
+        may_elect: Callable[[], bool],
+    ) -> None:
+        self.reference: Sample | None = None
+        self.ballots: dict[str, Ballot] = {}
+        self.fault = ""
+        self.missing_voter_counts: dict[int, int] = {}
+        self._released: list[HeldReport] = []
+        self._rejected: list[HeldReport] = []
+        # By worker id: those on probation.
+        self.workers: dict[str, _Producer] = {}
+        self._context = context
+        self._limits = limits
+        self._electorate = electorate
+        self._recent_outputs = recent_outputs
+        self._outstanding = outstanding
+        self._max_row_count = max_row_count
+        self._may_elect = may_elect
+        self._membership = context.hosts.membership
+        self._indexes = context.routes.user_indexes
+        self._matched_ids: set[str] = set()
+        # By probation id. It keeps those that have left, as long as an election may be held.
+        self._producers: dict[str, _Producer] = {}
+        self._held: dict[str | int, HeldReport] = {}
+        # The parts that were released before their workers had matched.
+        self._unmatched_parts: list[ReportParts] = []
+        self._election: Election | None = None
+        # Whether most workers have agreed that an input has no rows.
+        self._accepts_empty_outputs = False
+        self._timeout_s = ROW_TIMEOUT_S
+        self._tie_start_s = math.inf
+        self._last_rows_s = self._result_s = -math.inf
+        self._is_due = False
+
+    @property
+    def is_undecided(self) -> bool:
+        return self.reference is None and self._may_elect()
+
+    @property
+    def is_electing(self) -> bool:
+        return self._election is not None
+
+    def list_held_positions(self) -> BitMap:
+        """Return the inputs that are finished, but whose bundles are held."""
+        reports = (item.report for item in self._held.values())
+        bundles = (report.bundle for report in reports if isinstance(report, ReportBundle))
+        return BitMap().union(*(bundle.positions for bundle in bundles))
+
+    @property
+    def has_held_reports(self) -> bool:
+        return bool(self._held)
+
+    def add_worker(self, spec: WorkerSpec, probation_id: str, *, is_resumed: bool) -> None:
+        """With `is_resumed`, the worker may have had any share under an earlier connection."""
+        if probation_id in self._matched_ids:
+            return
+        stages = self._membership.stages
+        indexes = {
+            index
+            for index in self._indexes
+            if spec.can_run(stages[index]) and (is_resumed or not stages[index].max_concurrency)
+        }
+        producer = _Producer(spec, probation_id, indexes)
+        self.workers[spec.worker_id] = self._producers[probation_id] = producer
+        self._is_due = True
+
+    def remove_worker(self, worker_id: str) -> None:
+        self.ballots.pop(worker_id, None)
+        if self._election:
+            self._election.remove_worker(worker_id)
+        self._is_due |= self.workers.pop(worker_id, None) is not None
+
+    def record_match(self, probation_id: str) -> None:
+        self._matched_ids.add(probation_id)
+        self._is_due = True
+        if producer := self._producers.pop(probation_id, None):
+            self.remove_worker(producer.spec.worker_id)
+
+    def record_difference(self, worker_id: str) -> None:
+        """Reject also the parts of the worker that were released."""
+        probation_id, parts = self.workers[worker_id].probation_id, self._unmatched_parts
+        self._unmatched_parts = [item for item in parts if probation_id not in item.producer_ids]
+        self._rejected += [
+            HeldReport(worker_id, item, 0.0) for item in parts if probation_id in item.producer_ids
+        ]
+
+    def remove_inputs(self, positions: BitMap) -> None:
+        """Forget the rows of inputs that have changed."""
+        if self.reference and any(key in positions for key in self.reference.positions):
+            self.reference = None
+        if self._election and any(key in positions for key in self._election.sample.positions):
+            self._election = None
+        self._is_due = True
+
+    def hold_report(self, worker_id: str, report: Report) -> bool:
+        """Return False if all workers that have computed its rows have matched."""
+        time_s = self._context.time_s
+        if _has_rows(report):
+            self._last_rows_s = time_s
+        if self._has_matched(report):
+            self._record_reference(report)
+            return False
+        key = report.bundle.bundle_id if isinstance(report, ReportBundle) else id(report)
+        self._held[key] = HeldReport(worker_id, report, time_s)
+        self._is_due = True
+        return True
+
+    def request_advance(self) -> None:
+        self._is_due = True
+
+    def record_shares(self) -> None:
+        """Call it before any worker learns of a new share of `max_concurrency`."""
+        for index in self._indexes:
+            if self._membership.stages[index].max_concurrency:
+                for worker_id, producer in self.workers.items():
+                    if self._limits.has_share(worker_id, index):
+                        producer.stage_indexes.add(index)
+
+    def remove_outcomes(self, positions: BitMap) -> None:
+        """Forget the parts of inputs that are committed."""
+        self._unmatched_parts = [i for i in self._unmatched_parts if i.position not in positions]
+
+    def take_released_reports(self, *, is_complete: bool) -> list[HeldReport]:
+        """With `is_complete`, every input has an outcome, so no report can add a row."""
+        reports, self._released = self._released, []
+        if is_complete and self._held:
+            reports += self._held.values()
+            self._held.clear()
+        return reports
+
+    def take_rejected_reports(self) -> list[HeldReport]:
+        reports, self._rejected = self._rejected, []
+        return reports
+
+    def take_due(self) -> bool:
+        is_due, self._is_due = self._is_due, False
+        return is_due
+
+    def advance_election(self) -> ElectionResult | None:
+        """Return a result that decides about the workers. One without rows is only recorded."""
+        if not self.is_undecided:
+            self._election, self.missing_voter_counts = None, {}
+        if (election := self._election) is None:
+            return None
+        result = election.advance(self._get_working_time)
+        self._handle_tie(election.tie)
+        if result is None:
+            if election.sample.files:  # The input of a part may yet prove fatal.
+                election.prepare_checks(self.workers)
+            return None
+        self._election, self._result_s = None, self._context.time_s
+        if not (election.sample.files or any(files.paths for files in result.outputs.values())):
+            self._accepts_empty_outputs = True
+            return None
+        if result.routes:
+            (random_paths := self._recent_outputs.random_paths).update(result.random_paths)
+            row_counts = {key: election.sample.row_counts.get(key, 1) for key in result.outputs}
+            self.reference = Sample(list(row_counts), row_counts, result.outputs, random_paths)
+            self.ballots = election.list_ballots()
+        return result
+
+    def resolve_reports(self) -> list[str]:
+        """Release or reject what can be. Return the workers that have passed for being alone."""
+        lone_ids = []
+        for key, item in list(self._held.items()):
+            report = item.report
+            if (decision := self._judge_report(report)) == "hold":
+                self._start_election(report)
+                continue
+            del self._held[key]
+            (self._released if decision == "release" else self._rejected).append(item)
+            if decision == "release" and _has_rows(report) and self.is_undecided:
+                for probation_id in sorted(report.producer_ids - self._matched_ids):
+                    producer = self._producers[probation_id]
+                    if self.workers.get(producer.spec.worker_id) is producer:
+                        lone_ids.append(producer.spec.worker_id)
+                    self._matched_ids.add(probation_id)
+                self._record_reference(report)
+            elif decision == "release" and isinstance(report, ReportParts):
+                self._unmatched_parts += [] if self._has_matched(report) else [report]
+        return lone_ids
+
+    def list_overdue_workers(self) -> list[str]:
+        """Return those whose unfinished checks have long held a report."""
+        start_s = self._context.time_s - self._timeout_s
+        if self.is_undecided or self._result_s > start_s:
+            return []
+        reports = (item.report for item in self._held.values() if item.start_s <= start_s)
+        ids = {key for report in reports for key in report.producer_ids}
+        return [key for key, item in self.workers.items() if item.probation_id in ids]
+
+    def _has_matched(self, report: Report) -> bool:
+        return report.producer_ids <= self._matched_ids
+
+    def _get_working_time(self) -> float:
+        """Without an input left to run, no later bundle can show that the stages work."""
+        is_complete = self._outstanding <= self.list_held_positions()
+        return self._context.time_s if is_complete else self._last_rows_s
+
+    def _judge_report(self, report: Report) -> Literal["release", "hold", "reject"]:
+        is_undecided = self.is_undecided
+        is_exempt = self._accepts_empty_outputs and not (_has_rows(report) or self.is_electing)
+        if is_undecided and is_exempt:
+            return "release"
+        decision: Literal["release", "hold"] = "release"
+        for probation_id in report.producer_ids - self._matched_ids:
+            if (producer := self._producers.get(probation_id)) is None:
+                return "reject"
+            is_present = self.workers.get(producer.spec.worker_id) is producer
+            if is_undecided and self._is_alone(producer, is_present=is_present):
+                continue
+            if not is_present:
+                return "reject"
+            decision = "hold"
+        return decision
+
+    def _is_alone(self, producer: _Producer, *, is_present: bool) -> bool:
+        """One that drains must never have had a rival, since that may be draining too."""
+        worker_id = producer.spec.worker_id
+        for index in producer.stage_indexes:
+            if any(key != worker_id for key in islice(self._list_eligible_ids(index), 2)):
+                return False
+        return is_present or not any(
+            other.spec.worker_id != worker_id and other.stage_indexes & producer.stage_indexes
+            for other in self._producers.values()
+        )
+
+    def _list_eligible_ids(self, index: int) -> Iterator[str]:
+        limits = self._limits
+        return (
+            key
+            for key in self._membership.workers_by_stage[index]
+            if limits.has_share(key, index) or limits.awaits_share(key, index)
+        )
+
+    def _record_reference(self, report: Report) -> None:
+        if isinstance(report, ReportBundle) and self.is_undecided and _has_rows(report):
+            sample = self._recent_outputs.select_sample([report.bundle])
+            if sample.positions:
+                self.reference, self._result_s = sample, self._context.time_s
+                self._election, self.missing_voter_counts, self._is_due = None, {}, True
+
+    def _start_election(self, report: Report) -> None:
+        """An input that is known to have rows replaces one that is not."""
+        election = self._election
+        if not self.is_undecided or (election and (election.sample.files or not _has_rows(report))):
+            return
+        if isinstance(report, ReportParts):
+            sample = Sample([report.position], {report.position: self._max_row_count})
+        elif not (sample := self._recent_outputs.select_sample([report.bundle])).positions:
+            if election:
+                return
+            sample = Sample(list(report.bundle.positions[:MAX_FIRST_GROUP_COUNT]), {})
+        heartbeats = self._context.heartbeats.values()
+        busy_times_s = (sum(item.counters.busy_s for item in h.stages) for h in heartbeats)
+        self._timeout_s = ROW_TIMEOUT_S + _BUSY_TIME_FACTOR * max(busy_times_s, default=0.0)
+        self._election = Election(
+            self._context,
+            sample,
+            self._indexes,
+            first_count=sample.count_first_group(sample.positions, self._max_row_count),
+            max_row_count=self._max_row_count,
+            timeout_s=self._timeout_s,
+            list_eligible_ids=self._list_eligible_ids,
+            request_advance=self.request_advance,
+        )
+        self._is_due = True
+
+    def _handle_tie(self, tie: tuple[list[int], str] | None) -> None:
+        if tie is None:
+            self._tie_start_s = math.inf
+            self.missing_voter_counts = dict.fromkeys(self.missing_voter_counts, 0)
+            return
+        time_s, stages = self._context.time_s, self._membership.stages
+        self._tie_start_s = min(self._tie_start_s, time_s)
+        self.missing_voter_counts = {
+            index: 1
+            for index in tie[0]
+            if self._electorate.count_outside_voters(stages[index]).total_count
+        }
+        timeout_s = _BORROW_TIMEOUT_S if self.missing_voter_counts else _TIE_TIMEOUT_S
+        if time_s >= self._tie_start_s + timeout_s:
+            self.fault = redact_and_truncate(_NO_MAJORITY.format(tie[1]))
+
+
+def _has_rows(report: Report) -> bool:
+    """A part may have none."""
+    return isinstance(report, ReportBundle) and bool(
+        report.bundle.files and report.bundle.row_count
+    )

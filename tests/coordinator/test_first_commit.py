@@ -1,0 +1,312 @@
+"""Workers that join before a table has rows work at once, and must match each other to commit."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.coordinator import commands
+from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.parts import PartId
+from tests.support.coordinator_harness import RUN_ID, STAGES
+from tests.support.replay_harness import STORED_ROW, ReplayCluster
+
+WRONG_ROW = {"value": "wrong"}
+OUTAGE = Failure(stage="embed", error_type="ConnectionError", message="", may_be_outage=True)
+
+
+class Cluster(ReplayCluster):
+    """A worker whose id starts with "x" computes `WRONG_ROW`."""
+
+    def __init__(self, input_count=100, input_s=0.01):
+        self.deleted_parts = []
+        super().__init__(input_count, input_s)
+
+    def compute_row(self, request, position):
+        is_wrong = any(peer.worker_id[0] == "x" for peer in request.options.hosts.values())
+        return WRONG_ROW if is_wrong else STORED_ROW
+
+    def finish_inputs(self, worker_ids):
+        """Return the position of each worker's input."""
+        rows = {key: WRONG_ROW if key[0] == "x" else STORED_ROW for key in worker_ids}
+        return {k: self.finish_input(k, row=row).bundle.positions.min() for k, row in rows.items()}
+
+    def store_part(self, worker_id):
+        [position] = self.request_lease(worker_id, 1)
+        part = PartId(position, "key", "digest", 0, 1)
+        producer_ids = self.list_producers([worker_id])
+        self.send_message(
+            worker_id, control.ReportParts(RUN_ID, position, [part], [], producer_ids)
+        )
+        return part
+
+    def list_excluded_ids(self):
+        workers = self.machine.get_status().workers
+        return [item.spec.worker_id for item in workers if item.fault]
+
+    def _execute_command(self, command):
+        if isinstance(command, commands.DeleteParts):
+            self.deleted_parts += command.parts
+        return super()._execute_command(command)
+
+
+def test_lone_worker_commits_without_a_replay():
+    cluster = Cluster().start_first_job(["a"])
+
+    cluster.finish_inputs("a")
+
+    assert (len(cluster.table.outputs), cluster.canaries["a"]) == (1, [])
+
+
+def test_lone_worker_commits_while_it_drains():
+    cluster = Cluster().start_first_job(["a"])
+    cluster.request_lease("a", 1)
+    cluster.send_message("a", control.AnnounceDrain(RUN_ID))
+
+    cluster.finish_inputs("a")
+
+    assert len(cluster.table.outputs) == 1
+
+
+def test_all_workers_get_inputs_at_once_and_check_one_input_each():
+    worker_ids = list(map(str, range(200)))
+    cluster = Cluster(1000, input_s=2.0).start_first_job(worker_ids)
+    for worker_id in worker_ids:
+        cluster.request_lease(worker_id, 1)
+    cluster.advance_time(0.1)
+    assert all(cluster.held[key] for key in worker_ids)
+    assert not any(cluster.canaries.values())
+
+    cluster.finish_inputs(worker_ids)
+    cluster.advance_time(0.1)
+    assert cluster.table.commit_count == 0
+    cluster.run_workers(3.5)
+
+    assert len(cluster.table.outputs) == 200
+    assert [cluster.replay_counts[key].total() for key in worker_ids] == [1] * 200
+    assert len(cluster.comparisons) < 250
+
+
+@pytest.mark.parametrize("worker_ids", [["x", "a", "b"], ["x1", "x2", "a", "b", "c"]])
+def test_minority_commits_no_row_although_it_is_first(worker_ids):
+    cluster = Cluster().start_first_job(worker_ids)
+
+    positions = cluster.finish_inputs(worker_ids)
+    cluster.run_workers(10)
+
+    wrong_ids = [key for key in worker_ids if key[0] == "x"]
+    assert set(cluster.table.outputs) == {positions[k] for k in worker_ids if k not in wrong_ids}
+    assert cluster.list_excluded_ids() == wrong_ids
+
+
+def test_input_runs_again_if_a_differing_peer_has_had_its_rows():
+    cluster = Cluster(1).start_first_job(["a", "b", "x"])
+
+    report = cluster.finish_input("a", ["x"], WRONG_ROW)
+    cluster.run_workers(10)
+
+    assert not cluster.table.outputs
+    [answer] = cluster.take_messages("a", control.ResolveBundle)
+    assert answer.conflicts == report.bundle.positions
+    cluster.finish_input("b")
+    assert cluster.get_status().state == "succeeded"
+
+
+def test_rows_of_a_worker_that_is_lost_before_its_check_are_discarded():
+    cluster = Cluster().start_first_job(["a", "b", "x"])
+    positions = cluster.finish_inputs(["x", "a"])
+
+    cluster.disconnect_worker("x")
+    cluster.run_workers(5)
+
+    assert list(cluster.table.outputs) == [positions["a"]]
+
+
+def test_worker_that_only_runs_a_later_stage_is_outvoted():
+    cluster = Cluster()
+    for worker_id in ("d1", "d2"):
+        cluster.connect_worker(worker_id, resources={})
+    for worker_id in ("x", "e1", "e2"):
+        cluster.connect_worker(worker_id, stage_names=["embed", "write"])
+    cluster.start_first_job([])
+
+    cluster.finish_input("d1", ["x"], WRONG_ROW)
+    report = cluster.finish_input("d2", ["e1"])
+    cluster.run_workers(25)
+
+    assert cluster.table.outputs == report.bundle.positions
+    assert cluster.list_excluded_ids() == ["x"]
+
+
+def test_job_fails_without_a_majority():
+    cluster = Cluster().start_first_job(["a", "x"])
+
+    cluster.finish_inputs(["x", "a"])
+    cluster.run_workers(40)
+
+    status = cluster.get_status()
+    assert (status.state, cluster.table.commit_count) == ("failed", 0)
+    assert "column 'value' differs" in status.message
+
+
+def test_worker_that_joins_breaks_a_tie():
+    cluster = Cluster().start_first_job(["a", "x"])
+    positions = cluster.finish_inputs(["x", "a"])
+    cluster.run_workers(12)
+
+    cluster.connect_worker("b")
+    cluster.run_workers(10)
+
+    assert list(cluster.table.outputs) == [positions["a"]]
+
+
+@pytest.mark.parametrize("worker_ids", [["a", "b"], ["x", "a", "b"]])
+@pytest.mark.parametrize("role", ["repeated_replay", "fresh_replay"])
+def test_random_column_hides_no_other_difference(worker_ids, role):
+    cluster, numbers, values = Cluster(), itertools.count(), {}
+
+    def compute_row(request, position):
+        worker_id = request.options.hosts[0].worker_id
+        if worker_id not in values or role in ("repeated_replay", request.role):
+            values[worker_id] = next(numbers)
+        return Cluster.compute_row(cluster, request, position) | {"noise": values[worker_id]}
+
+    cluster.compute_row = compute_row
+    positions = cluster.start_first_job(worker_ids).finish_inputs(worker_ids)
+    cluster.run_workers(20)
+
+    assert set(cluster.table.outputs) == {positions["a"], positions["b"]}
+
+
+def test_column_that_varies_on_one_of_two_workers_is_not_random():
+    cluster, numbers = Cluster(), itertools.count()
+    cluster.compute_row = lambda request, _: (
+        {"value": next(numbers)} if request.options.hosts[0].worker_id == "x" else STORED_ROW
+    )
+
+    positions = cluster.start_first_job(["x", "a"]).finish_inputs(["x", "a"])
+    cluster.run_workers(25)
+
+    assert list(cluster.table.outputs) == [positions["a"]]
+
+
+def test_outputs_without_rows_are_committed_and_exempt_no_worker():
+    cluster = Cluster().start_first_job(["a", "b", "x"])
+    cluster.compute_row = lambda *_: None
+    empty_positions = cluster.finish_input("a", row=None).bundle.positions
+    cluster.run_workers(5)
+    assert cluster.table.outputs == empty_positions
+    del cluster.compute_row
+
+    positions = cluster.finish_inputs(["x", "b"])
+    cluster.run_workers(10)
+
+    assert list(cluster.table.outputs - empty_positions) == [positions["b"]]
+
+
+def test_worker_that_drops_all_rows_commits_no_output():
+    cluster = Cluster().start_first_job(["a", "b", "x"])
+    cluster.compute_row = lambda request, _: (
+        None if request.options.hosts[0].worker_id == "x" else STORED_ROW
+    )
+
+    cluster.finish_input("x", row=None)
+    cluster.run_workers(10)
+
+    assert (len(cluster.table.outputs), cluster.list_excluded_ids()) == (0, ["x"])
+
+
+def test_worker_without_a_share_is_checked_when_it_gets_one():
+    stages = [replace(item, max_concurrency=1) if item.resources else item for item in STAGES]
+    cluster = Cluster().start_first_job(["a", "b"], stages=stages)
+
+    cluster.finish_input("a")
+    cluster.finish_input("b", ["a"])
+    cluster.run_workers(5)
+
+    assert len(cluster.table.outputs) == 2
+    assert cluster.get_admission("b").unchecked_indexes == {2}
+
+
+def test_parts_of_a_differing_worker_are_deleted():
+    cluster = Cluster().start_first_job(["a", "b", "x"])
+
+    parts = {key: cluster.store_part(key) for key in "xa"}
+    cluster.run_workers(10)
+
+    assert cluster.deleted_parts == [parts["x"]]
+
+
+def test_parts_of_a_lone_worker_are_deleted_if_it_is_outvoted_later():
+    cluster = Cluster().start_first_job(["x"])
+    part = cluster.store_part("x")
+    for worker_id in "ab":
+        cluster.connect_worker(worker_id)
+
+    cluster.finish_inputs("a")
+    cluster.run_workers(10)
+
+    assert cluster.deleted_parts == [part]
+
+
+def test_new_coordinator_holds_the_same_bundles():
+    cluster = Cluster().start_first_job(["x", "a", "b"])
+    reports = {"x": cluster.finish_input("x", row=WRONG_ROW), "a": cluster.finish_input("a")}
+
+    cluster.restart_coordinator()
+    for worker_id in "xab":
+        cluster.reconnect_worker(worker_id)
+        if worker_id in reports:
+            cluster.send_message(worker_id, reports[worker_id])
+    cluster.run_workers(15)
+
+    assert cluster.table.outputs == reports["a"].bundle.positions
+
+
+def test_worker_that_never_answers_delays_the_commit_only_until_a_timeout():
+    cluster = Cluster().start_first_job(["a", "b"])
+    positions = cluster.finish_inputs("ab")
+
+    cluster.hanging_ids.add("b")
+    cluster.run_workers(300)
+
+    assert list(cluster.table.outputs) == [positions["a"]]
+    assert not cluster.get_admission("b").is_admitted
+
+
+def test_outage_does_not_switch_the_comparison_off():
+    cluster = Cluster().start_first_job(["x", "a", "b"])
+    positions = cluster.finish_inputs("xa")
+    cluster.compute_row = lambda *_: OUTAGE
+    cluster.run_workers(60)
+    del cluster.compute_row
+
+    cluster.run_workers(30)
+
+    assert list(cluster.table.outputs) == [positions["a"]]
+
+
+def test_job_whose_inputs_cannot_run_again_succeeds_and_says_so():
+    cluster = Cluster(2).start_first_job(["a", "b"])
+    cluster.compute_row = lambda *_: OUTAGE
+
+    cluster.finish_inputs("ab")
+    cluster.run_workers(30)
+
+    status = cluster.get_status()
+    assert (status.state, status.unchecked_worker_count) == ("succeeded", 2)
+    assert "unchecked" in status.message
+
+
+def test_held_inputs_are_not_copied():
+    cluster = Cluster(1).start_first_job(["a", "b"])
+    cluster.finish_inputs("a")
+
+    for _ in range(60):
+        for worker_id in "ab":
+            cluster.send_heartbeat(worker_id, is_idle=True)
+        cluster.request_lease("b", 4)
+        cluster.advance_time(0.5)
+
+    assert not cluster.held["b"]
