@@ -197,6 +197,7 @@ class TableRun:
             self._error_guard.discard_entries(event.duplicates)
         elif isinstance(event, SampleSelected):
             self.replay.sample = Sample(event.positions, event.row_counts)
+            self.replay.sample.remove_inputs(self.checks.recent_outputs.outdated_positions)
             self._services.admissions.request_advance()
         elif isinstance(event, OutputsCompared):
             self.trials.handle_comparison(event)

@@ -91,6 +91,7 @@ class RecentOutputs:
 
     Attributes:
         commit_count: The number of bundles with rows so far.
+        outdated_positions: The inputs that have changed since their commit.
         random_paths: Those of all its samples.
     """
 
@@ -100,8 +101,7 @@ class RecentOutputs:
         self.random_paths: set[FieldPath] = set()
         self._loss_counts: Counter[int] = Counter()
         self._death_counts: Counter[int] = Counter()
-        # The inputs that have changed since their commit.
-        self._outdated = BitMap()
+        self.outdated_positions = BitMap()
 
     def record_commit(self, bundles: list[Bundle]) -> None:
         for bundle in bundles:
@@ -110,7 +110,7 @@ class RecentOutputs:
                 self.commit_count += 1
 
     def remove_inputs(self, positions: BitMap) -> None:
-        self._outdated |= positions
+        self.outdated_positions |= positions
 
     def select_sample(self, bundles: Sequence[Bundle] = ()) -> Sample:
         """Return the outputs that have the fewest rows, but some: of `bundles`, or the latest."""
@@ -118,7 +118,7 @@ class RecentOutputs:
         for bundle in (item for item in reversed(bundles or self._bundles) if item.row_counts):
             row_counts = map(sum, zip(*bundle.row_counts, strict=True))
             pairs = (item for item in zip(row_counts, bundle.positions, strict=True) if item[0])
-            pairs = (item for item in pairs if item[1] not in self._outdated)
+            pairs = (item for item in pairs if item[1] not in self.outdated_positions)
             outputs += [(count, key, bundle) for count, key in islice(pairs, _MAX_SEARCHED_COUNT)]
         outputs = heapq.nsmallest(_SAMPLE_COUNT, outputs, key=lambda item: item[0])
         row_counts_by_position = {position: row_count for row_count, position, _ in outputs}

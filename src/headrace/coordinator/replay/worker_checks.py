@@ -383,12 +383,13 @@ class WorkerChecks:
         indexes = self._list_user_indexes(candidate.spec)
         if (sample := self._select_sample()) is None:
             return
-        if indexes and not sample.row_counts and self._must_match(candidate):
+        positions = [key for key in sample.positions if key in sample.row_counts]
+        if indexes and not positions and self._must_match(candidate):
             return
         if not indexes:
             self._finish_check(candidate, CheckResult())
             return
-        if not sample.row_counts:
+        if not positions:
             self._finish_without_rows(candidate)
             return
         if any(self._limits.awaits_share(worker_id, index) for index in indexes):
@@ -399,7 +400,6 @@ class WorkerChecks:
         if route := candidate.lost_route:
             candidate.own_loss_count += context.routes.is_usable(route)
             candidate.lost_route = None
-        positions = [key for key in sample.positions if key in sample.row_counts]
         # Workers also die during their checks by chance, so only its own losses exempt a candidate.
         max_loss_count = MAX_LOSS_COUNT * min(len(positions), MAX_FIRST_GROUP_COUNT)
         if candidate.own_loss_count >= max_loss_count:

@@ -20,6 +20,7 @@ from headrace.errors import StorageError, TableError
 from headrace.protocol.messages.job import InputRecord, JobSpec, compute_name_checksum
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
 from headrace.protocol.messages.source import ResultSource, WebDatasetSource
+from headrace.sources.blocks import Block
 from headrace.sources.manifest import Manifest
 from headrace.sources.versions import get_version
 from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, decode_reference
@@ -80,6 +81,8 @@ class ReplayInputs:
         self._positions_with_rows = BitMap()
         self._has_saved = False
         self._outputs = OutputCache(store)
+        # By position and files: recent outputs whose files were compacted and deleted.
+        self._relocated: dict[tuple[int, OutputFiles], Output] = {}
         self._get_input_id = lru_cache(4 * SAMPLE_COUNT)(self._find_input_id)
         self._reads_shards = isinstance(spec.source, WebDatasetSource)
         # A source table lists every input in each job.
@@ -151,6 +154,33 @@ class ReplayInputs:
             for path, text in differences.items()
             if ignored_columns.isdisjoint(path[:1])
         }
+
+    def relocate_outputs(self, command: CompareOutputs) -> None:
+        """Read the committed outputs of `command` through the index, which knows merged files.
+
+        Call it on the table's thread.
+        """
+        files = {
+            position: item
+            for position, item in command.old.items()
+            # Only the files of a replay have digests.
+            if item and not item.file_digests and (position, item) not in self._relocated
+        }
+        outputs: dict[int, Output] = {}
+        with suppress(StorageError, TableError):
+            if input_ids := {position: self._get_input_id(position) for position in files}:
+                outputs = self._select_outputs(input_ids).stored_outputs
+        found = {(key, files[key]): output for key, output in outputs.items() if output.row_count}
+        self._relocated = dict([*self._relocated.items(), *found.items()][-2 * SAMPLE_COUNT :])
+
+    def find_returned_inputs(self, listing: Manifest, positions: BitMap) -> BitMap:
+        """Return the unlisted inputs whose id or URI is in `listing` at one of `positions`."""
+        if not self._unlisted_inputs:
+            return BitMap()
+        blocks = (block for _, block in listing.iterate_rows(positions))
+        keys = _find_listed_keys(self._unlisted_inputs.values(), blocks)
+        inputs = self._unlisted_inputs.items()
+        return BitMap(key for key, item in inputs if not keys.isdisjoint((item.input_id, item.uri)))
 
     def read_unlisted_inputs(self, positions: BitMap, is_repetition: bool) -> list[InputRecord]:
         """Omitted columns differ in a repetition, so what depends on them counts as random."""
@@ -250,6 +280,8 @@ class ReplayInputs:
     def _read_outputs(self, outputs: Mapping[int, OutputFiles | None]) -> dict[int, Output]:
         def read_position(position: int) -> Output:
             if files := outputs[position]:
+                if output := self._relocated.get((position, files)):
+                    return output
                 return self._outputs.read_output(self._get_input_id(position), files)
             assert self._sample is not None
             return self._sample.stored_outputs[position]
@@ -324,11 +356,8 @@ class ReplayInputs:
 
     def _remove_listed_inputs(self, inputs: list[StoredInput]) -> list[StoredInput]:
         """Omit those whose id or URI the manifest lists, because their objects may have changed."""
-        keys = {key for item in inputs for key in (item.input_id, item.uri) if key}
-        key_array, listed_keys = pa.array(keys, pa.string()), set()
-        for _, block in self._manifest.iterate_blocks(keys_only=True) if inputs else ():
-            for column in (block.read_ids(), block.read_uris()):
-                listed_keys.update(column.filter(pc.is_in(column, key_array)).to_pylist())
+        blocks = self._manifest.iterate_blocks(keys_only=True) if inputs else ()
+        listed_keys = _find_listed_keys(inputs, (block for _, block in blocks))
         return [item for item in inputs if listed_keys.isdisjoint((item.input_id, item.uri))]
 
     @cached_property
@@ -344,6 +373,16 @@ class ReplayInputs:
         text = json.dumps(schema)
         is_unchanged = schemas and schemas[max(schemas)] == text
         return schemas if is_unchanged else schemas | {self._committer.epoch: text}
+
+
+def _find_listed_keys(inputs: Iterable[StoredInput], blocks: Iterable[Block]) -> set[str]:
+    """Return the ids and URIs of `inputs` that are in `blocks`."""
+    keys = {key for item in inputs for key in (item.input_id, item.uri) if key}
+    key_array, listed_keys = pa.array(keys, pa.string()), set()
+    for block in blocks if keys else ():
+        for column in (block.read_ids(), block.read_uris()):
+            listed_keys.update(column.filter(pc.is_in(column, key_array)).to_pylist())
+    return listed_keys
 
 
 def _list_calendar_columns(schema: pa.Schema) -> list[str]:

@@ -187,10 +187,17 @@ class RunDriver:
 
     async def compare_outputs(self, command: CompareOutputs) -> None:
         index = command.table_index
-        compare = partial(self._get_table(index).replay_inputs.compare_outputs, command)
+        inputs = self._get_table(index).replay_inputs
+
+        def compare() -> list[events.Differences | None]:
+            return [inputs.compare_outputs(command)]
+
         async with self._comparison_slots:
             with closing(SerialThread("headrace-replay")) as thread:
-                results = await self._run_operation(thread, lambda: [compare()], index)
+                results = await self._run_operation(thread, compare, index)
+                if results == [None]:
+                    await self._run_on_table(index, partial(inputs.relocate_outputs, command))
+                    results = await self._run_operation(thread, compare, index)
         for differences in results or ():
             arguments = (self._job_id, command.request_id, differences, index)
             self._handle_event(events.OutputsCompared(time.monotonic(), *arguments))

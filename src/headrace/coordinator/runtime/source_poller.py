@@ -53,6 +53,8 @@ class Poll:
     # By table index.
     progresses: dict[int, Progress] = field(default_factory=dict)
     due_errors: dict[int, BitMap] = field(default_factory=dict)
+    # By table index: the run's positions of stored inputs that are listed again, and have changed.
+    returned_positions: dict[int, BitMap] = field(default_factory=dict)
     # The first appended position of the run.
     start: int = 0
     # By table index: the appended positions of the run that `unique_by` leaves out.
@@ -125,6 +127,9 @@ class SourcePoller:
                 poll.due_errors[index] = ErrorRetries(committer.read_error_rows).select_due_inputs(
                     manifest.iterate_versions, progress.errors - progress.stale
                 )
+                needed = (progress.outputs - progress.stale).flip(0, manifest.input_count)
+                inputs = tables[index].replay_inputs
+                poll.returned_positions[index] = inputs.find_returned_inputs(manifest, needed)
                 poll.progresses[index] = progress
             except ManifestError as error:
                 poll.result.notice = str(error)
@@ -155,6 +160,7 @@ class SourcePoller:
         keys, digests = self._hash_rows(poll.listing, needed)
         result.outdated = BitMap(self._positions.find_entries(keys)[1].tolist())
         result.outdated -= poll.command.live_positions - result.superseded
+        result.outdated |= unite_positions(poll.returned_positions.values())
         is_stable = np.isin(digests, self._candidates)
         ready = BitMap(positions[is_stable].tolist()) - live
         self._candidates = digests[~np.isin(positions, ready.to_array())]
