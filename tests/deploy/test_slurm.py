@@ -144,7 +144,8 @@ def test_allocation_drains_before_its_time_limit_and_resumes(slurm):
 
     wait_until(lambda: "Restarts=1" in slurm.run_command("scontrol", "show", "job", job_id), 180)
     assert 0 < len(slurm.read_values()) < INPUT_COUNT
-    assert slurm.read_calls() == slurm.read_values()
+    assert sorted(set(slurm.read_calls())) == slurm.read_values()
+    assert len(slurm.read_calls()) <= len(slurm.read_values()) + 2  # The check of each worker.
     (slurm.directory / "is_fast").touch()
     wait_until(lambda: slurm.list_job_states() == ["PENDING"])
     # Slurm would wait two minutes. It refuses a start within the second of the job's revocation.

@@ -74,8 +74,9 @@ def test_supervisors_share_a_job_within_the_workers_limits(nodes, tmp_path):
         nodes, "--resource=gpu=2", f"--listen=127.0.0.1:{port}", CUDA_VISIBLE_DEVICES="3,5"
     )
     pipeline = hr.from_items(range(1000)).map(report_device, resources={"gpu": 1})
+    pipeline = pipeline.write_delta(tmp_path / "table", volatile_columns=["device"])
 
-    nodes.client.submit(pipeline.write_delta(tmp_path / "table")).wait(timeout_s=TIMEOUT_S)
+    nodes.client.submit(pipeline).wait(timeout_s=TIMEOUT_S)
 
     rows = polars.read_delta(str(tmp_path / "table"))
     assert sorted(rows["value"]) == list(range(1000))

@@ -24,6 +24,10 @@ def configure_decoder(worker, frame_limit, frame_delay_s):
     ServiceValue(worker.directory / "frame_limit").write_text(str(frame_limit))
 
 
+def shift_frame_index(row):
+    return row | {"frame_index": row["frame_index"] + row["first_index"]}
+
+
 class TwoTableJob:
     """The first table has a model's output, and the second one the even frames."""
 
@@ -36,11 +40,20 @@ class TwoTableJob:
         path.write_bytes(
             encode_video(build_noise(frame_count, 32, 64), codec_attributes=attributes)
         )
-        files = hr.from_items([{"input_id": "long", "uri": str(path)}]).fetch(mode="file")
+        items = [{"input_id": "long", "uri": str(path), "first_index": 0}]
+        if worker_count > 1:  # They are checked with this input, which repeats no stored frame.
+            short_path = cluster.directory / "clip"
+            short_path.write_bytes(
+                encode_video(build_noise(1, 32, 64), codec_attributes=attributes)
+            )
+            items.insert(
+                0, {"input_id": "short", "uri": str(short_path), "first_index": FRAME_COUNT}
+            )
+        files = hr.from_items(items).fetch(mode="file")
         with path.open("rb") as file:
             frames = VideoDecoder()({"data": file})
             self.checksums = [int(prepare_for_embedder(row)["frame"][0]) for row in frames]
-        rows = files.flat_map(GatedDecoder()).map(prepare_for_embedder)
+        rows = files.flat_map(GatedDecoder()).map(shift_frame_index).map(prepare_for_embedder)
         embeddings = rows.map_batches(Embedder, name="embed", resources={"model": 1})
         even_rows = rows.filter(lambda row: row["input_index"] % 2 == 0)
         even_rows = even_rows.map(lambda row: {"checksum": int(row["frame"][0])})
@@ -51,9 +64,10 @@ class TwoTableJob:
         cluster.start_nodes()
         cluster.wait_for_worker_count(worker_count)
         first_uri, second_uri = self.table_uris
-        self.job = cluster.client.submit(
-            hr.combine(embeddings.write_delta(first_uri), even_rows.write_delta(second_uri))
-        )
+        pipeline = hr.combine(embeddings.write_delta(first_uri), even_rows.write_delta(second_uri))
+        if worker_count > 1:
+            cluster.client.submit(pipeline, limit=1).wait(TIMEOUT_S)
+        self.job = cluster.client.submit(pipeline)
 
     def count_stored_frames(self):
         """Return the number of frames that both tables have stored."""
@@ -75,7 +89,8 @@ class TwoTableJob:
         for uri, checksums in zip(
             self.table_uris, [self.checksums, self.checksums[::2]], strict=True
         ):
-            assert read_columns(uri, ["row_index", "checksum"]) == list(enumerate(checksums))
+            rows = read_columns(uri, ["input_id", "row_index", "checksum"])
+            assert [row[1:] for row in rows if row[0] == "long"] == list(enumerate(checksums))
             assert list_parts(TableStore(uri)) == []
         calls = [call for call in self.cluster.read_calls("embed") if call.start_s > start_s]
         return {index for call in calls for index in call.input_indexes}

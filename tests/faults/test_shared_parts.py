@@ -35,14 +35,20 @@ def has_first_part(table_uri):
 
 def test_retry_reads_a_shared_part_from_each_table(cluster):
     (blocking_path := cluster.directory / "blocked").mkdir()
-    items = [{"input_id": "long", "start": 0, "stop": ROW_COUNT}]
+    # The workers are checked with the short input, so that no check occupies an idle one.
+    items = [{"input_id": "short", "start": ROW_COUNT, "stop": ROW_COUNT + 1}]
+    items += [{"input_id": "long", "start": 0, "stop": ROW_COUNT}]
     rows = hr.from_items(items).flat_map(SlowStartDecoder())
     rows = rows.map(add_decoding_time, fn_args=[str(blocking_path)])
     uris = [f"{cluster.table_uri}-{name}" for name in "ab"]
-    pipeline = hr.combine(rows.write_delta(uris[0]), rows.map(lambda row: row).write_delta(uris[1]))
+    pipeline = hr.combine(
+        rows.write_delta(uris[0], volatile_columns=["decoded_s"]),
+        rows.map(lambda row: row).write_delta(uris[1], volatile_columns=["decoded_s"]),
+    )
     cluster.add_workers(3)
     cluster.start_nodes()
     cluster.wait_for_worker_count(3)
+    cluster.client.submit(pipeline, limit=1).wait(TIMEOUT_S)
     job = cluster.client.submit(pipeline)
     cluster.wait_until(lambda: all(map(has_first_part, uris)))
 
@@ -54,7 +60,8 @@ def test_retry_reads_a_shared_part_from_each_table(cluster):
     job.wait(TIMEOUT_S)
 
     for uri in uris:
-        assert read_columns(uri, ["row_index", "index"]) == [(i, i) for i in range(ROW_COUNT)]
+        expected_rows = sorted([(0, ROW_COUNT), *((i, i) for i in range(ROW_COUNT))])
+        assert read_columns(uri, ["row_index", "index"]) == expected_rows
         parts = read_columns(uri, ["part_start", "part_stop", "decoded_s"])
         first_stops = [stop for start, stop, _ in parts if start == 0]
         assert len(first_stops) < first_stops[0]

@@ -25,11 +25,11 @@ VIDEO_ENCODINGS = {
 }
 
 
-def build_source(kind, directory):
+def build_source(kind, directory, earlier_items=()):
     (path := directory / "recording").touch()
     if kind == "split":
         items = [{"input_id": "long", "uri": str(path), "start": 0, "stop": ROW_COUNT}]
-        return hr.from_items(items).flat_map(count_up, split=split_range)
+        return hr.from_items([*earlier_items, *items]).flat_map(count_up, split=split_range)
     if kind == "audio":
         noise = np.random.default_rng(0).uniform(-0.5, 0.5, (1, ROW_COUNT * 2205))
         path.write_bytes(encode_audio(noise.astype(np.float32), 22050, "adts", "aac"))
@@ -54,12 +54,25 @@ class LongJob:
         self.cluster = cluster
         self.table_uri = f"{cluster.table_uri}-long"
         self.store = TableStore(self.table_uri)
+        # Several workers are checked with this input, so that no check repeats a stored row.
+        short_item = {
+            "input_id": "short",
+            "uri": "short",
+            "start": ROW_COUNT,
+            "stop": ROW_COUNT + 1,
+        }
+        earlier_items = [short_item] * (worker_count > 1)
         source = build_source(kind, cluster.directory).map(prepare_for_embedder)
         self.expected_checksums = [int(row["frame"][0]) for row in source.take(2 * ROW_COUNT)]
+        if earlier_items:
+            source = build_source(kind, cluster.directory, earlier_items).map(prepare_for_embedder)
         self.pipeline = source.map_batches(Embedder, name="embed", resources={"model": 1})
         cluster.add_workers(worker_count)
         cluster.start_nodes()
         cluster.wait_for_worker_count(worker_count)
+        if earlier_items:
+            pipeline = self.pipeline.write_delta(self.table_uri)
+            cluster.client.submit(pipeline, limit=1).wait(TIMEOUT_S)
         self.job = cluster.client.submit(self.pipeline.write_delta(self.table_uri))
 
     def list_parts(self):
@@ -85,7 +98,8 @@ class LongJob:
         self.cluster.start_nodes()
         status = self.job.wait(TIMEOUT_S)
         assert (status.committed_count, status.error_count) == (1, 0)
-        rows = read_columns(self.table_uri, ["row_index", "checksum"])
+        rows = read_columns(self.table_uri, ["input_id", "row_index", "checksum"])
+        rows = [row[1:] for row in rows if row[0] != "short"]
         assert rows == list(enumerate(self.expected_checksums))
         assert list_parts(self.store) == []
         return self.list_computed_rows(start_s)
