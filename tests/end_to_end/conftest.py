@@ -20,9 +20,9 @@ def cluster():
 def run_pipeline(cluster, tmp_path):
     """Run a pipeline; return its rows in order by input id, and its error entries by input id."""
 
-    def run(pipeline):
+    def run(pipeline, **table_options):
         table_path = tmp_path / "table"
-        cluster.client.submit(pipeline.write_delta(table_path)).wait()
+        cluster.client.submit(pipeline.write_delta(table_path, **table_options)).wait()
         rows = {}
         table = (
             deltalake.DeltaTable(table_path).to_pyarrow_dataset().to_table().sort_by("row_index")

@@ -51,7 +51,9 @@ def test_calls_overlap_up_to_max_concurrency_on_the_whole_cluster(run_pipeline):
             self.buffer[0] = row["n"]
             return {"n": self.buffer, "span": [start_s, time.monotonic()], "pid": os.getpid()}
 
-    rows, errors = run_pipeline(read_numbers(30, 10).map(Service, max_concurrency=40))
+    rows, errors = run_pipeline(
+        read_numbers(30, 10).map(Service, max_concurrency=40), volatile_columns=["span", "pid"]
+    )
 
     calls = [row for index in range(30) for row in rows[str(index)]]
     assert ([call["n"] for call in calls], errors) == ([[n] for n in range(300)], {})

@@ -134,7 +134,9 @@ def test_slow_rows_of_one_segment_spread_over_executors(run_pipeline):
         time.sleep(0.2 * (row["n"] >= 3980))
         return {"n": row["n"], "pid": os.getpid()}
 
-    rows, _ = run_pipeline(read_sequence(4000).map(process_row, resources={"model": 1}))
+    rows, _ = run_pipeline(
+        read_sequence(4000).map(process_row, resources={"model": 1}), volatile_columns=["pid"]
+    )
 
     assert [row["n"] for row in rows["clip"]] == list(range(4000))
     assert len({row["pid"] for row in rows["clip"][3980:]}) > 1

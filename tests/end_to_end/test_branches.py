@@ -19,9 +19,9 @@ from tests.support.table_jobs import read_columns
 
 @pytest.fixture
 def run_tree(cluster, tmp_path):
-    def run(**branches):
+    def run(limit=None, **branches):
         pipelines = [rows.write_delta(tmp_path / name) for name, rows in branches.items()]
-        return cluster.client.submit(hr.combine(*pipelines)).wait(120)
+        return cluster.client.submit(hr.combine(*pipelines), limit=limit).wait(120)
 
     return run
 
@@ -62,20 +62,26 @@ def test_shared_stages_run_once_and_each_object_is_sent_once(run_tree, tmp_path)
 
     with closing(LoopbackServer(send_video)) as server:
         # The coordinator reads a sample of the objects for later replays, but none with a query.
-        items = [{"input_id": str(i), "uri": f"{server.endpoint}/{i}.mp4?key=1"} for i in range(8)]
+        items = [
+            {"input_id": str(i), "uri": f"{server.endpoint}/{i}.mp4?key=1"} for i in range(-1, 8)
+        ]
         clips = hr.from_items(items).fetch()
         frames = clips.decode_video().map(record_call)
-        status = run_tree(
-            first=frames.map(sum_pixels),
-            second=frames.map_batches(lambda batch: {"pixel": batch["frame"][:, 0, 0, 0]}),
-            audio=clips.decode_audio(),
-            objects=clips.map(compute_checksum),
-        )
+        branches = {
+            "first": frames.map(sum_pixels),
+            "second": frames.map_batches(lambda batch: {"pixel": batch["frame"][:, 0, 0, 0]}),
+            "audio": clips.decode_audio(),
+            "objects": clips.map(compute_checksum),
+        }
+        run_tree(limit=1, **branches)  # The checks of the workers then repeat only input -1.
+        status = run_tree(**branches)
 
     assert [table.committed_count for table in status.tables.values()] == [8] * 4
+    requests = [path for path in requests if not path.startswith("/-1")]
     assert Counter(requests) == {f"/{index}.mp4?key=1": 1 for index in range(8)}
     expected_calls = {f"{index} {frame}": 1 for index in range(8) for frame in range(6)}
-    assert Counter(log_path.read_text().splitlines()) == expected_calls
+    calls = [line for line in log_path.read_text().splitlines() if not line.startswith("-1")]
+    assert Counter(calls) == expected_calls
 
 
 def test_no_branch_sees_what_a_sibling_changes_in_place(run_tree, tmp_path):

@@ -84,7 +84,7 @@ def test_batches_span_inputs_up_to_batch_size(run_pipeline):
 
     pipeline = read_numbers(3000).map_batches(measure_batch, resources={"model": 1}, batch_size=24)
 
-    rows, _ = run_pipeline(pipeline)
+    rows, _ = run_pipeline(pipeline, volatile_columns=["size"])
 
     assert len(rows) == 3000
     assert max(row["size"] for (row,) in rows.values()) == 24
@@ -119,7 +119,9 @@ def test_two_stages_take_turns_on_the_devices_that_they_share(run_pipeline, tmp_
     options = {"resources": {"gpu": 1}, "batch_size": 2}
     pipeline = read_numbers(100).map_batches(occupy_device, **options)
 
-    rows, _ = run_pipeline(pipeline.map_batches(occupy_device, **options))
+    rows, _ = run_pipeline(
+        pipeline.map_batches(occupy_device, **options), volatile_columns=["device"]
+    )
 
     assert {key: row["n"] for key, (row,) in rows.items()} == {str(n): n + 2 for n in range(100)}
     assert {row["device"] for (row,) in rows.values()} == {"0", "1"}

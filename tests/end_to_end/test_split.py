@@ -164,7 +164,10 @@ def test_running_part_leaves_its_rest_to_idle_executors(run_pipeline, stop):
     items += [{"input_id": str(index), "start": 1, "stop": 3} for index in range(50)]
     indexes = hr.from_items(items).map(lambda row: row).flat_map(SlowStartDecoder())
 
-    rows, errors = run_pipeline(indexes.map(lambda row: {**row, "double": 2 * row["index"]}))
+    rows, errors = run_pipeline(
+        indexes.map(lambda row: {**row, "double": 2 * row["index"]}),
+        volatile_columns=["part_start", "part_stop"],
+    )
 
     assert not errors and len(rows) == len(items)
     assert [row["double"] for row in rows["slow"]] == list(range(0, 2 * stop, 2))
