@@ -47,7 +47,8 @@ class Admissions:
         self._probations: dict[str, Admission] = {}
         # The workers that count as unchecked already, for another table.
         self._counted_ids: set[str] = set()
-        self._probation_numbers = (f"{epoch}.{number}" for number in itertools.count())
+        # Each run of a job has another epoch, so it repeats no id of an earlier one.
+        self._probation_ids = itertools.count((epoch << 32) + 1)
         self._is_tick_due = False
 
     def add_worker(self, spec: WorkerSpec, admission: Admission | None) -> Admission:
@@ -155,7 +156,7 @@ class Admissions:
         if any(result.is_unchecked for result in results):
             self._count_unchecked_worker(worker_id)
         indexes = frozenset(index for result in results for index in result.unchecked_indexes)
-        probation_id = f"{worker_id}/{next(self._probation_numbers)}" if unmatched_mask else ""
+        probation_id = next(self._probation_ids) if unmatched_mask else 0
         admission = Admission(True, indexes, unmatched_mask, probation_id)
         return self._record_admission(spec, admission, is_resumed=False)
 

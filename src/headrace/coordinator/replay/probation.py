@@ -46,7 +46,7 @@ class HeldReport(NamedTuple):
 @dataclass(eq=False)
 class _Producer:
     spec: WorkerSpec
-    probation_id: str
+    probation_id: int
     # The stages of the user that it has had a share of, and so may have run.
     stage_indexes: set[int]
 
@@ -92,9 +92,9 @@ class Probation:
         self._may_elect = may_elect
         self._membership = context.hosts.membership
         self._indexes = context.routes.user_indexes
-        self._matched_ids: set[str] = set()
+        self._matched_ids: set[int] = set()
         # By probation id. It keeps those that have left, as long as an election may be held.
-        self._producers: dict[str, _Producer] = {}
+        self._producers: dict[int, _Producer] = {}
         self._held: dict[str | int, HeldReport] = {}
         # The parts that were released before their workers had matched.
         self._unmatched_parts: list[ReportParts] = []
@@ -124,7 +124,7 @@ class Probation:
     def has_held_reports(self) -> bool:
         return bool(self._held)
 
-    def add_worker(self, spec: WorkerSpec, probation_id: str, *, is_resumed: bool) -> None:
+    def add_worker(self, spec: WorkerSpec, probation_id: int, *, is_resumed: bool) -> None:
         """With `is_resumed`, the worker may have had any share under an earlier connection."""
         if probation_id in self._matched_ids:
             return
@@ -144,7 +144,7 @@ class Probation:
             self._election.remove_worker(worker_id)
         self._is_due |= self.workers.pop(worker_id, None) is not None
 
-    def record_match(self, probation_id: str) -> None:
+    def record_match(self, probation_id: int) -> None:
         self._matched_ids.add(probation_id)
         self._is_due = True
         if producer := self._producers.pop(probation_id, None):
@@ -238,8 +238,10 @@ class Probation:
         lone_ids = []
         for key, item in list(self._held.items()):
             report = item.report
-            if (decision := self._judge_report(report)) == "hold":
+            # Without an election, the workers that remain could lose their next rows as well.
+            if (decision := self._judge_report(report)) != "release":
                 self._start_election(report)
+            if decision == "hold":
                 continue
             del self._held[key]
             (self._released if decision == "release" else self._rejected).append(item)

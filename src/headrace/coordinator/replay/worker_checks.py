@@ -345,7 +345,7 @@ class WorkerChecks:
 
     def _start_probation_checks(self) -> None:
         if len(self.probation.workers) > len(self._context.routes.unmatched_ids):
-            for worker_id in self.probation.workers.keys() - self._candidates.keys():
+            for worker_id in sorted(self.probation.workers.keys() - self._candidates.keys()):
                 self._add_candidate(worker_id)
 
     def _add_candidate(self, worker_id: str) -> _Candidate:

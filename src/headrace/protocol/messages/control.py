@@ -97,10 +97,10 @@ class Admission(Struct, frozen=True, array_like=True):
     # The tables that had no rows to check it with, and for which it has matched no other worker.
     unmatched_mask: int = 0
     # It is among the `producer_ids` of all rows that the worker has while that mask is not 0.
-    probation_id: str = ""
+    probation_id: int = 0
 
     @property
-    def producer_ids(self) -> frozenset[str]:
+    def producer_ids(self) -> frozenset[int]:
         return frozenset([self.probation_id] if self.unmatched_mask else ())
 
 
@@ -226,7 +226,7 @@ class ReportBundle(RunMessage):
 
     bundle: Bundle
     # The `Admission.probation_id` of each unmatched worker that has had rows of its inputs.
-    producer_ids: frozenset[str] = frozenset()
+    producer_ids: frozenset[int] = frozenset()
 
 
 class ReportParts(RunMessage):
@@ -236,7 +236,7 @@ class ReportParts(RunMessage):
     stored_parts: list[PartId]
     rejected_parts: list[PartId] = []
     # As in `ReportBundle`, for `stored_parts`.
-    producer_ids: frozenset[str] = frozenset()
+    producer_ids: frozenset[int] = frozenset()
 
 
 class ReportRewrite(RunMessage):

@@ -90,7 +90,7 @@ class Transfer(_Message):
     # For the attempts that do not run for all tables.
     table_masks: dict[int, int] = {}
     # For the attempts that have any, including the sender: see `ReportBundle.producer_ids`.
-    producer_ids: dict[int, frozenset[str]] = {}
+    producer_ids: dict[int, frozenset[int]] = {}
     # The `Attempt.source_row` of those that are new on the link, unless they are only written.
     source_rows: dict[int, bytes] = {}
 

@@ -52,7 +52,7 @@ class Attempt(Struct, eq=False, gc=False):
     # Set on the workers that have had the input's row, unless they are the default.
     split_options: SplitOptions | None = None
     # The `Transfer.producer_ids` of all its rows that have arrived here.
-    producer_ids: frozenset[str] = frozenset()
+    producer_ids: frozenset[int] = frozenset()
     # Without `record`: the `InputRecord.row`, if it is small. It tells which files the input names.
     source_row: bytes = b""
 

@@ -68,7 +68,7 @@ class PartRelay:
         for position, parts in self._local_parts.items():
             self._report_parts(position, parts)
 
-    def _report_parts(self, position: int, parts: list[PartId]) -> frozenset[str]:
+    def _report_parts(self, position: int, parts: list[PartId]) -> frozenset[int]:
         """Return their `producer_ids`."""
         context, producer_ids = self._context, self._producers.list_part_producers(position)
         context.send_to_coordinator(
