@@ -28,6 +28,8 @@ A worker that is alone in its stages commits without a replay. The same probatio
 **Cost.** Each of several workers runs the first rows of one input again, or of up to 4 short ones, and the first commit waits for that. A random column costs each voter
 one more run, and a model load if it is random per process. A worker that is lost or drained before its check loses its work so far.
 A column that depends on the machine needs `volatile_columns` from the first job on. A voter that never answers delays the first commit by at least 120 s.
+In the simulator, a peer that was lost before any bundle or part made a first job compute its only input twice (201 s of model time instead of 100).
+Under a quota of 50 calls per 30 s, a first job of one input of 200 rows on two workers took 1.58 times its bound instead of less than 1.2. An election that starts at an input's first rows would shorten the first case, and is not built.
 
 **Limits.** With more than 7 workers in a stage, the voters are a sample. Outputs without rows are committed unchecked once most voters agree that an input has none.
 A part's file does not name its workers. If a differing worker and the coordinator both die between its first part and its check, the next coordinator uses that part.

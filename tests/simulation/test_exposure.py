@@ -73,6 +73,7 @@ def test_last_long_input_feeds_the_models_of_all_workers():
 
 
 @pytest.mark.parametrize("may_copy", [False, True])
+@pytest.mark.usefixtures("matched_workers")
 def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input(monkeypatch, may_copy):
     if not may_copy:
         monkeypatch.setattr(Speculator, "plan_copies", lambda *_: ([], set()))

@@ -45,6 +45,7 @@ def test_invariants_hold(seed):
 @pytest.mark.parametrize(
     ("window_s", "input_count", "row_count"), [(30, 1, 200), (30, 2, 150), (10, 8, 100)]
 )
+@pytest.mark.usefixtures("matched_workers")
 def test_inputs_that_need_several_windows_of_a_quota_finish(seed, window_s, input_count, row_count):
     inputs = [InputProfile(row_count=row_count) for _ in range(input_count)]
 
