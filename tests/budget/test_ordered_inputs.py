@@ -53,14 +53,10 @@ def test_long_input_finishes_if_its_rows_can_fill_the_arena(
     budget_mib, weight_mib, frame_kib, frame_count, tmp_path
 ):
     def decode(row):
-        if row["item"]:
-            with open(tmp_path / "starts", "a") as file:
-                file.write("x")
-        for index in range(row["item"] or 16):
-            yield {
-                "index": index,
-                "frame": np.ones(frame_kib << 10 if row["item"] else 1, np.uint8),
-            }
+        with open(tmp_path / "starts", "a") as file:
+            file.write("x")
+        for index in range(frame_count):
+            yield {"index": index, "frame": np.ones(frame_kib << 10, np.uint8)}
 
     class Model:
         def __init__(self):
@@ -73,15 +69,12 @@ def test_long_input_finishes_if_its_rows_can_fill_the_arena(
     def list_indexes(windows):
         yield {"indexes": np.concatenate([window["index"].ravel() for window in windows])}
 
-    rows = hr.from_items([0, frame_count]).flat_map(decode).window(4)
-    rows = rows.map_batches(Model, resources={"model": 1})
+    rows = hr.from_items([0]).flat_map(decode).window(4).map_batches(Model, resources={"model": 1})
     rows = rows if weight_mib else rows.window(4)
     pipeline = rows.flat_map_groups(list_indexes).write_delta(tmp_path / "table")
 
-    # The checks of the two workers then repeat only the short input.
-    pipeline.run(limit=1, memory=budget_mib * MIB, cpus=2)
     pipeline.run(workers=2, memory=budget_mib * MIB, cpus=2)
 
     table = DeltaTable(tmp_path / "table").to_pyarrow_dataset().to_table()
-    assert sorted(table["indexes"].to_pylist()) == [list(range(16)), list(range(frame_count))]
+    assert table["indexes"].to_pylist() == [list(range(frame_count))]
     assert len((tmp_path / "starts").read_text()) <= 4

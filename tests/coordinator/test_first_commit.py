@@ -299,6 +299,19 @@ def test_job_whose_inputs_cannot_run_again_succeeds_and_says_so():
     assert "unchecked" in status.message
 
 
+def test_worker_in_which_no_input_fits_delays_no_commit():
+    cluster = Cluster().start_first_job(["a", "small"])
+    failure = Failure(kind="oversized", stage="decode", error_type="MemoryError", message="")
+    cluster.compute_row = lambda request, _: (
+        failure if request.options.hosts[0].worker_id == "small" else STORED_ROW
+    )
+
+    cluster.finish_input("a", ["small"])
+    cluster.run_workers(10)
+
+    assert len(cluster.table.outputs) == 1
+
+
 def test_held_inputs_are_not_copied():
     cluster = Cluster(1).start_first_job(["a", "b"])
     cluster.finish_inputs("a")

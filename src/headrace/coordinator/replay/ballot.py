@@ -6,6 +6,7 @@ from headrace.coordinator.events import FieldPath
 from headrace.coordinator.replay.runner import ReplayLostError, RouteRunner, Steps
 from headrace.coordinator.replay.samples import Outputs
 from headrace.protocol.messages.control import CanaryRole
+from headrace.protocol.messages.failure import Failure
 
 # While the ballots differ. A random field with few values can repeat its value a few times.
 REPETITION_ROLES: list[CanaryRole] = ["repeated_replay", "fresh_replay"] * 3
@@ -29,8 +30,8 @@ class Ballot(RouteRunner):
         self._steps = self._run_ballot()
 
     @property
-    def has_failure(self) -> bool:
-        return self._failure is not None
+    def failure(self) -> Failure | None:
+        return self._failure
 
     def advance(self, repetition_count: int) -> bool:
         """Return False if its inputs have failed or were lost."""

@@ -37,6 +37,8 @@ class _Voter:
     failure_s: float = math.inf
     # It was not ready when the election timed out.
     is_late: bool = False
+    # Its latest ballot did not fit in a budget, which no outage explains.
+    is_too_small: bool = False
 
 
 class ElectionResult(NamedTuple):
@@ -171,6 +173,7 @@ class Election:
             return
         previous_state = bool(ballot.outputs), ballot.repetition_count
         if not ballot.advance(self._repetition_count):
+            voter.is_too_small = bool(ballot.failure and ballot.failure.kind == "oversized")
             self._discard_ballot(voter)
         elif previous_state != (bool(ballot.outputs), ballot.repetition_count):
             self._progress_s, voter.is_late = context.time_s, False
@@ -197,7 +200,8 @@ class Election:
     def _is_absent(self, voter: _Voter) -> bool:
         """A voter whose ballots have long failed is absent as of its latest failure."""
         has_failed = voter.retry_s > voter.failure_s + MIN_OUTAGE_TIMEOUT_S
-        return (voter.is_late or has_failed) and not self._is_ready(voter.ballot)
+        is_unable = voter.is_late or voter.is_too_small or has_failed
+        return is_unable and not self._is_ready(voter.ballot)
 
     def _list_counted_voters(
         self, ballots: list[Ballot], absent_ids: set[str]
@@ -223,7 +227,7 @@ class Election:
                     is_check=True,
                 )
             else:  # The first input has failed for at least one of them.
-                self._discard_ballots([b.ballot_id for b in (old, new) if b.has_failure])
+                self._discard_ballots([b.ballot_id for b in (old, new) if b.failure])
         return all(self._get_differences(*pair) is not None for pair in pairs)
 
     def _handle_differences(self, key: tuple[int, int], differences: Differences | None) -> None:

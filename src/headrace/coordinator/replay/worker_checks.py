@@ -477,6 +477,9 @@ class WorkerChecks:
             # An outage must not switch the check off, so the last trial awaits the job's next rows.
             sample = candidate.sample
             candidate.awaits_commit = bool(sample and (sample.files or sample.has_matched))
+            if candidate.spec.worker_id in self.probation.workers and verdict.failure:
+                # It may be holding that commit, and no outage explains a lack of memory.
+                candidate.awaits_commit &= verdict.failure.kind != "oversized"
             candidate.failed_commit_count = self.recent_outputs.commit_count
             candidate.next_trial_s = time_s + ROW_TIMEOUT_S * candidate.awaits_commit
             self._due_ids.add(candidate.spec.worker_id)
