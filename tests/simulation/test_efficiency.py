@@ -27,6 +27,7 @@ def test_cpu_model_is_kept_busy(workers, model):
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(1200)  # It takes a minute of CPU time.
 def test_drawn_workloads():
     values = [measure_efficiency(draw_workload(seed), seed) for seed in range(1000, 1030)]
 
