@@ -22,7 +22,7 @@ Only the last one was built and measured.
 A poll does what a job's start does: it lists, audits, joins with each table's index, and applies `unique_by`. The rows
 that a table lacks are copied to the end of the run's manifest, and from there take the path of a [growing manifest](growing-manifest.md).
 
-- **The tables are the only record.** A poll that fails, or sees half of a manifest, loses nothing. A takeover needs no saved state.
+- **The tables are the only record.** A poll that fails, or sees half of a manifest, loses nothing. A takeover needs only the [rows of unfinished inputs](bugs/found-inputs-after-restart.md).
 - **No id has two live positions.** A position is live until every table has committed it, and a row with a live id is not appended. If its version
   differs, the live position is dropped unless its outcome is accepted, and a later poll appends the row. Live ids are matched against all rows and not
   only the needed ones. Otherwise a row that changes and changes back would leave the middle version in the table.

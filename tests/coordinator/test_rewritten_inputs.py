@@ -65,7 +65,7 @@ def test_poll_replaces_the_outcome_of_a_rewritten_file_once(tmp_path, copy_file)
     with closing(table.storage):
         copy_file("a")
         assert table.settle() == []
-        table.commit_inputs()
+        table.commit_inputs(table.live[:1])
 
         assert table.poll() + table.poll() == [str(tmp_path / "inbox/a")]
         table.commit_inputs()

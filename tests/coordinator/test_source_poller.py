@@ -24,6 +24,8 @@ class WatchedTable:
         self.table = self.storage.open_table(0)
         snapshot = self.table.load_snapshot()
         self.table.commit_progress()
+        if self.storage.poller:
+            self.storage.poller.save_inputs([snapshot])
         self.live = BitMap(range(self.table.manifest.input_count)) - snapshot.outputs
 
     def poll(self):
@@ -204,3 +206,21 @@ def test_appended_rows_equal_those_of_an_ordinary_job(watch, tmp_path, suffix, c
 
     with closing(open_manifest(table.spec.source, tmp_path / "scratch")) as expected:
         assert table.table.manifest.read_inputs(table.live) == expected.read_inputs(table.live)
+
+
+def test_invalid_value_is_a_notice_until_it_is_corrected(watch, tmp_path):
+    def write_manifest(time_ms):
+        values = {"id": ["a"], "uri": ["clip"], "time": pa.array([time_ms], pa.timestamp("ms"))}
+        pq.write_table(pa.table(values), tmp_path / "inputs.parquet")
+
+    table = watch("inputs.parquet")
+    write_manifest(10**18)
+    table.poll()
+    for _ in range(2):
+        assert table.poll() == [] and "inputs.parquet" in table.result.notice
+    table = watch("inputs.parquet", is_recovered=True)
+    assert not table.live
+
+    write_manifest(0)
+
+    assert table.settle() == ["a"]

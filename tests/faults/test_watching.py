@@ -55,3 +55,29 @@ def test_polls_outlast_an_outage_of_the_source(s3_cluster, s3_uri, store_proxy, 
 
     wait_for_texts(job, table, {"a": "two", "b": "three"})
     job.cancel()
+
+
+@pytest.mark.slow
+def test_found_inputs_run_after_a_takeover_although_they_have_left_the_source(cluster, tmp_path):
+    def write_manifest(input_id):
+        (tmp_path / "partial").write_text(f"id,uri\n{input_id},clip")
+        (tmp_path / "partial").replace(manifest_path)
+
+    manifest_path, table = tmp_path / "manifest.csv", str(tmp_path / "watched")
+    write_manifest("a")  # Its input is held for as long as the object is invalid.
+    (tmp_path / "clip").write_text("invalid")
+    active, _ = add_standby(cluster, tmp_path / "state")
+    cluster.start_nodes()
+    source = hr.read_manifest(manifest_path, id_column="id")
+    job = cluster.client.submit(build_pipeline(source, table), watch_s=0.2)
+    for count, input_id in enumerate("bc", 1):
+        wait_until(job, lambda count=count: job.get_status().input_count == count)
+        write_manifest(input_id)
+
+    active.kill_processes()
+    wait_until(job, lambda: job.get_status().event_counts.get("coordinator_changed"))
+    (tmp_path / "partial").write_text("one")
+    (tmp_path / "partial").replace(tmp_path / "clip")
+
+    wait_for_texts(job, table, dict.fromkeys("abc", "one"))
+    job.cancel()

@@ -110,6 +110,7 @@ class Run:
             stages=spec.stages,
             earlier_errors=[snapshot.errors for snapshot in snapshots],
             retries_errors=spec.retry_errors,
+            is_watching=spec.watch_s is not None,
             tolerant_mask=sum(
                 (item.max_error_rate == 1) << i for i, item in enumerate(spec.tables)
             ),
@@ -718,9 +719,7 @@ class Run:
             # Held bundles are successes that the error rate does not include yet.
             if any(table.has_held_reports for table in self.tables):
                 return None
-            if message := self._failures.find_stage_fault(
-                time_s, has_timeout=not self._watch.is_enabled
-            ):
+            if message := self._failures.find_stage_fault(time_s):
                 return message
         return self.tables.find_error_violation()
 

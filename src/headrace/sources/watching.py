@@ -7,6 +7,7 @@ from itertools import chain, groupby
 from pathlib import Path
 from typing import Self
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from headrace.protocol.messages.job import JobSpec, TableSpec
 from headrace.protocol.messages.source import DeltaSource, FileSource, ManifestSource, SourceSpec
 from headrace.sources.blocks import Block
 from headrace.sources.failures import translate_errors
+from headrace.sources.fragment_codec import EncodedFragment, decode_fragment, encode_fragment
 from headrace.sources.fragments import Fragment, read_footer, spool_batches
 from headrace.sources.listing import has_matches
 from headrace.sources.manifest import Manifest, open_manifests
@@ -61,6 +63,11 @@ class Listing:
     def input_count(self) -> int:
         return self.manifests[0].input_count if self.manifests else 0
 
+    def check_values(self, positions: BitMap) -> None:
+        """Raise the `ManifestError` that the lease of a row at `positions` would raise."""
+        for selected, block in self.manifests[0].iterate_rows(positions) if positions else ():
+            block.build_records(selected.tolist())
+
     def close(self) -> None:
         for manifest in self.manifests:
             manifest.close()
@@ -81,24 +88,43 @@ class WatchedManifests:
     """A manifest for each table. They start empty, and gain copies of the rows of listings."""
 
     def __init__(self, scratch_directory: Path, tables: Sequence[TableSpec]) -> None:
+        self._scratch_directory = scratch_directory
         self._spool = Spool(scratch_directory)
+        self._has_versions_by_table = False
         self._url_ids = UrlIds([table.uri for table in tables])
         self.manifests = [Manifest([], self._spool, is_growing=True) for _ in tables]
 
     def append_rows(self, listing: Listing, positions: BitMap) -> None:
         """Give the rows at `positions` the next positions. After an error no manifest has any."""
         fragments_by_manifest = {
-            manifest: self._copy_rows(manifest, positions) for manifest in set(listing.manifests)
+            manifest: self._copy_rows(manifest, positions, self._spool)
+            for manifest in set(listing.manifests)
         }
+        self._has_versions_by_table |= len(fragments_by_manifest) > 1
         for manifest, source in zip(self.manifests, listing.manifests, strict=False):
             manifest.append_fragments(fragments_by_manifest[source])
 
-    def _copy_rows(self, manifest: Manifest, positions: BitMap) -> list[Fragment]:
+    def encode_rows(self, positions: BitMap) -> bytes:
+        """Return the rows at `positions`, for `decode_rows` in any run of the job."""
+        manifests = self.manifests if self._has_versions_by_table else self.manifests[:1]
+        with closing(Spool(self._scratch_directory)) as spool:
+            copies = (self._copy_rows(manifest, positions, spool) for manifest in manifests)
+            return msgspec.msgpack.encode([list(map(encode_fragment, item)) for item in copies])
+
+    def decode_rows(self, data: bytes) -> Listing:
+        spool = Spool(self._scratch_directory)
+        manifests = [
+            Manifest([decode_fragment(item, spool, self._url_ids) for item in items], spool)
+            for items in msgspec.msgpack.decode(data, type=list[list[EncodedFragment]])
+        ]
+        return Listing(manifests * (len(self.manifests) // len(manifests)))
+
+    def _copy_rows(self, manifest: Manifest, positions: BitMap, spool: Spool) -> list[Fragment]:
         blocks = (block for _, block in manifest.iterate_rows(positions))
         groups = groupby(blocks, key=lambda block: id(block.fragment))
-        fragments = [self._copy_blocks(group) for _, group in groups]
+        fragments = [self._copy_blocks(group, spool) for _, group in groups]
         # A copy with another version would be processed again at every poll.
-        with closing(Manifest(fragments, self._spool).iterate_blocks(keys_only=False)) as copies:
+        with closing(Manifest(fragments, spool).iterate_blocks(keys_only=False)) as copies:
             for start, block in copies:
                 expected = manifest.read_versions(positions[start : start + len(block)])
                 if not np.array_equal(block.read_versions(), expected):
@@ -108,14 +134,14 @@ class WatchedManifests:
                     )
         return fragments
 
-    def _copy_blocks(self, blocks: Iterable[Block]) -> Fragment:
+    def _copy_blocks(self, blocks: Iterable[Block], spool: Spool) -> Fragment:
         """`blocks` are rows of one fragment."""
         first_block = next(blocks := iter(blocks))
         fragment = first_block.fragment
         names = [name for name in first_block.batch.schema.names if name not in fragment.partition]
         with translate_errors(fragment.name):
             batches = (block.batch.select(names) for block in chain([first_block], blocks))
-            file = spool_batches(self._spool, batches)
+            file = spool_batches(spool, batches)
             _, row_groups = read_footer(file)
         row_count = sum(group.row_count for group in row_groups)
         return dataclasses.replace(

@@ -171,9 +171,8 @@ class FailurePolicy:
         faults, self._context.worker_faults = self._context.worker_faults, {}
         return faults
 
-    def find_stage_fault(self, time_s: float, *, has_timeout: bool = True) -> str | None:
-        """Return why the job must stop. Without `has_timeout` it outlasts any outage of a stage."""
-        self._context.is_watching = not has_timeout
+    def find_stage_fault(self, time_s: float) -> str | None:
+        """Return why the job must stop."""
         stages = [stage for stage in self._stages if stage.has_undecided_inputs]
         # An input that is held in one stage may yet become a canary for another.
         is_exhausted = all(stage.has_exhausted_probes for stage in stages)

@@ -135,7 +135,7 @@ class PolicyContext:
     # The tables whose `max_error_rate=1` asks for entries even if a stage has never succeeded.
     tolerant_mask: int
     # The job has `watch_s`: it outlasts any outage, and may gain inputs at any time.
-    is_watching: bool = False
+    is_watching: bool
     start_s: float
     # Whether a worker of another job could run a stage.
     has_spare_worker: Callable[[StageSpec], bool]

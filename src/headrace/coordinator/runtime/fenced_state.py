@@ -51,7 +51,7 @@ VALUE_DIRECTORY = "jobs"
 _REQUESTS_PER_RENEWAL = 3
 _TERM_DIRECTORY = "terms"
 _ENTRY_PATTERN = re.compile(rf"{_TERM_DIRECTORY}/(\d+)(?:\.(\d+)(\.vacant)?)?")
-_VALUE_PATTERN = re.compile(rf"{VALUE_DIRECTORY}/\d+\.[a-z]+(?:\.(\d+)\.\d+)?")
+_VALUE_PATTERN = re.compile(rf"{VALUE_DIRECTORY}/\d+\.[a-z]+\d*(?:\.(\d+)\.\d+)?")
 
 T = TypeVar("T")
 
@@ -208,8 +208,18 @@ class FencedState:
         self._obsolete_paths += old_paths.difference(index.paths.values())
         self.write_values({})
 
-    def read_values(self) -> dict[str, bytes]:
-        return {key: self._read_object(path) for key, path in self._paths.items()}
+    def read_values(self, suffixes: str | tuple[str, ...] = "") -> dict[str, bytes]:
+        paths = {key: path for key, path in self._paths.items() if key.endswith(suffixes)}
+        return {key: self._read_object(path) for key, path in paths.items()}
+
+    def read_value(self, key: str) -> bytes | None:
+        with self._lock:
+            path = self._paths.get(key)
+        return self._read_object(path) if path else None
+
+    def list_keys(self, prefix: str) -> list[str]:
+        with self._lock:
+            return [key for key in self._paths if key.startswith(prefix)]
 
     def write_values(self, values: Mapping[str, bytes | None]) -> None:
         """Replace, or for None delete, all of `values` atomically. Retries through an outage."""

@@ -1,4 +1,4 @@
-"""The contents of `--state`: per job, its definition or final status, and its event history."""
+"""The contents of `--state`: per job, its definition or final status, events and found inputs."""
 
 from typing import Any, TypeVar
 
@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.runtime.fenced_state import VALUE_DIRECTORY, FencedState
+from headrace.coordinator.runtime.input_store import InputStore
 from headrace.protocol.codec import encode_message
 from headrace.protocol.messages.status import JobHistory
 
@@ -15,6 +16,8 @@ RECORD_VERSION = 2
 _RECORD_SUFFIX = ".msgpack"
 # The history of an unfinished job is stored apart from its definition, which can be large.
 _HISTORY_SUFFIX = ".history"
+# The keys of a watching job's `InputStore` go on with a number, or end here.
+_INPUTS_SUFFIX = ".inputs"
 
 T = TypeVar("T")
 
@@ -31,7 +34,7 @@ class JobStore:
         self.state = state
 
     def load_records(self) -> list[JobRecord]:
-        values, records = self.state.read_values(), []
+        values, records = self.state.read_values((_RECORD_SUFFIX, _HISTORY_SUFFIX)), []
         for key, data in values.items():
             if key.endswith(_RECORD_SUFFIX):
                 record = self._decode_value(key, data, JobRecord)
@@ -43,19 +46,25 @@ class JobStore:
         return records
 
     def save_record(self, record: JobRecord) -> None:
-        self._replace_record(record.sequence_number, _encode_value(record))
+        has_ended = record.final_status is not None
+        self._replace_record(record.sequence_number, _encode_value(record), has_ended=has_ended)
 
     def delete_record(self, sequence_number: int) -> None:
-        self._replace_record(sequence_number, None)
+        self._replace_record(sequence_number, None, has_ended=True)
+
+    def open_input_store(self, sequence_number: int) -> InputStore:
+        return InputStore(self.state, _build_key(sequence_number, _INPUTS_SUFFIX))
 
     def save_history(self, sequence_number: int, history: JobHistory) -> None:
         key = _build_key(sequence_number, _HISTORY_SUFFIX)
         self.state.write_values({key: _encode_value(history)})
 
-    def _replace_record(self, sequence_number: int, data: bytes | None) -> None:
+    def _replace_record(self, sequence_number: int, data: bytes | None, *, has_ended: bool) -> None:
         record_key = _build_key(sequence_number, _RECORD_SUFFIX)
         history_key = _build_key(sequence_number, _HISTORY_SUFFIX)
-        self.state.write_values({record_key: data, history_key: None})
+        input_prefix = _build_key(sequence_number, _INPUTS_SUFFIX)
+        input_keys = self.state.list_keys(input_prefix) if has_ended else []
+        self.state.write_values({record_key: data, history_key: None, **dict.fromkeys(input_keys)})
 
     def _decode_value(self, key: str, data: bytes, value_type: type[T]) -> T:
         try:

@@ -27,6 +27,7 @@ from headrace.coordinator.commands import (
     SendLease,
 )
 from headrace.coordinator.logs import name_table
+from headrace.coordinator.runtime.input_store import InputStore
 from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
@@ -94,8 +95,13 @@ class RunDriver:
     """
 
     def __init__(
-        self, job_id: str, spec: JobSpec, handle_event: Callable[[events.Event], None]
+        self,
+        job_id: str,
+        spec: JobSpec,
+        handle_event: Callable[[events.Event], None],
+        input_store: InputStore | None = None,
     ) -> None:
+        self._input_store = input_store
         self._job_id = job_id
         self._spec = spec
         self._handle_event = handle_event
@@ -121,7 +127,12 @@ class RunDriver:
         def open_storage() -> "RunStorage":
             self._check_unfinished()
             self._storage = import_storage_class()(
-                self._job_id, spec, self._stop, admission, is_recovered=is_recovered
+                self._job_id,
+                spec,
+                self._stop,
+                admission,
+                is_recovered=is_recovered,
+                input_store=self._input_store,
             )
             return self._storage
 
@@ -138,6 +149,10 @@ class RunDriver:
             lambda i: storage.identify_run(identities, snapshots[i], i)
         ):
             return
+        if poller := storage.poller:
+            await self._run_operation(self._poll_thread, partial(poller.save_inputs, snapshots))
+            if self._stop.is_set():
+                return
         self._deferred_indexes = [i for i, item in enumerate(snapshots) if item.defers_sample]
         # The inputs run meanwhile. Their commits follow these, which get their threads first.
         futures = [

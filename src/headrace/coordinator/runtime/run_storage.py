@@ -14,6 +14,7 @@ from headrace.coordinator.commands import SendLease
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import name_table
 from headrace.coordinator.runtime import table_storage
+from headrace.coordinator.runtime.input_store import InputStore
 from headrace.coordinator.runtime.source_poller import SourcePoller
 from headrace.coordinator.runtime.source_tables import check_other_table
 from headrace.coordinator.runtime.table_storage import TableContext, TableStorage
@@ -51,6 +52,7 @@ class RunStorage:
         admission: Admission | None = None,
         *,
         is_recovered: bool = False,
+        input_store: InputStore | None = None,
     ) -> None:
         self.poller: SourcePoller | None = None
         self.tables: dict[int, TableStorage] = {}
@@ -69,7 +71,8 @@ class RunStorage:
                     for table in spec.tables
                 ]
                 if spec.watch_s:
-                    poller = SourcePoller(spec, Path(directory), stop, is_recovered=is_recovered)
+                    store = input_store or InputStore()
+                    poller = SourcePoller(self._context, store, is_recovered=is_recovered)
                     self.poller, self._duplicates = poller, poller.duplicates
                     self._manifests = poller.manifests
                 else:

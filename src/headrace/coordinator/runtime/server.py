@@ -15,6 +15,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.runtime.call_queue import CallQueue
 from headrace.coordinator.runtime.connections import ConnectionTable
 from headrace.coordinator.runtime.fenced_state import SupersededError
+from headrace.coordinator.runtime.input_store import InputStore
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.maintenance import MaintenanceDriver
 from headrace.coordinator.runtime.run_driver import RunDriver
@@ -74,12 +75,15 @@ class CoordinatorServer:
         self.machine = Coordinator(time_s, records, unix_offset_s=time.time() - time_s, name=name)
         self._loop = asyncio.get_running_loop()
         self._state = StateDriver(job_store)
+        self._job_store = job_store
         self._has_state = job_store is not None
         self._has_standby = has_standby
         # A `LeaseNotice` has yet to be withdrawn.
         self._has_sent_notice = False
         # By job id.
         self._drivers: dict[str, RunDriver] = {}
+        # By job id, for the unfinished jobs with `watch_s`.
+        self._input_stores: dict[str, InputStore] = {}
         # By sequence number. Setting one ends that job's admission, or the attempts to store its
         # cancellation.
         self._stops: dict[int, threading.Event] = {}
@@ -92,6 +96,7 @@ class CoordinatorServer:
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         for record in records:
             self._restore_cancellation(record)
+            self._update_input_store(record)
         self._last_event_s = time.monotonic()
 
     async def serve_connections(self) -> None:
@@ -260,10 +265,12 @@ class CoordinatorServer:
                 self._start_task(self._admit_job(command, self._replace_stop(number)))
             case commands.SaveJob(record) if record.final_status:
                 self._replace_stop(record.sequence_number)
+                self._update_input_store(record)
                 self._start_task(
                     self._save_result(command, self._start_task(self._state.save_result(record)))
                 )
             case commands.SaveJob(record):
+                self._update_input_store(record)
                 self._start_task(self._save_job(record))
             case commands.SaveHistory(number, history):
                 self._start_task(self._state.save_history(number, history))
@@ -274,7 +281,9 @@ class CoordinatorServer:
                 _log_event(job_id, record)
             case commands.OpenRun(job_id, spec, admission, is_recovered):
                 driver_class = MaintenanceDriver if spec.maintenance else RunDriver
-                driver = self._drivers[job_id] = driver_class(job_id, spec, self._handle_run_event)
+                store = self._input_stores.get(job_id)
+                driver = driver_class(job_id, spec, self._handle_run_event, store)
+                self._drivers[job_id] = driver
                 self._connections.add_job(job_id, spec)
                 self._start_task(driver.open_run(admission, is_recovered=is_recovered))
             case commands.Commit(job_id):
@@ -314,6 +323,14 @@ class CoordinatorServer:
         self._tasks.remove(task)
         if not task.cancelled() and (error := task.exception()):
             self._stop_serving(error)
+
+    def _update_input_store(self, record: commands.JobRecord) -> None:
+        if record.spec and record.spec.watch_s:
+            jobs = self._job_store
+            store = jobs.open_input_store(record.sequence_number) if jobs else InputStore()
+            self._input_stores[record.job_id] = store
+        else:
+            self._input_stores.pop(record.job_id, None)
 
     def _replace_stop(self, sequence_number: int) -> threading.Event:
         """Stop the job's previous operation, and return the event that stops its next one."""

@@ -4,12 +4,10 @@ The tables are the only record of what is done, so a poll that fails or sees a p
 loses nothing. See journal/watching.md.
 """
 
-import threading
 import time
 from collections.abc import Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -17,13 +15,15 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import PollSource
-from headrace.coordinator.events import PollResult
+from headrace.coordinator.commit.progress import TableProgress
+from headrace.coordinator.events import PollResult, RunSnapshot
 from headrace.coordinator.runtime.error_retries import ErrorRetries
+from headrace.coordinator.runtime.found_inputs import FoundInputs
+from headrace.coordinator.runtime.input_store import InputStore
 from headrace.coordinator.scheduling.pending_tables import unite_positions
 from headrace.digests import Digests, hash_strings
 from headrace.errors import HeadraceError, ManifestError
 from headrace.key_runs import KeyRuns
-from headrace.protocol.messages.job import JobSpec
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import Manifest
 from headrace.sources.unique_keys import find_key_duplicates
@@ -31,7 +31,7 @@ from headrace.sources.watching import Listing, WatchedManifests
 from headrace.table.commit.records import Progress
 
 if TYPE_CHECKING:
-    from headrace.coordinator.runtime.table_storage import TableStorage
+    from headrace.coordinator.runtime.table_storage import TableContext, TableStorage
 
 # Each appended fragment stays in memory. A run with this many is replaced by a new one.
 MAX_APPENDED_FRAGMENT_COUNT = 50_000
@@ -67,21 +67,23 @@ class SourcePoller:
     Only one poll may be in progress, and only `compare_table` needs a table's thread.
 
     Args:
+        store: It has the inputs that the previous run has left unfinished, and gets this run's.
         is_recovered: The job has run before, so a source that cannot be read does not fail it.
 
     Attributes:
         duplicates: The initial positions that repeat an earlier row.
     """
 
-    def __init__(
-        self, spec: JobSpec, scratch_directory: Path, stop: threading.Event, *, is_recovered: bool
-    ) -> None:
+    def __init__(self, context: "TableContext", store: InputStore, *, is_recovered: bool) -> None:
+        spec, scratch_directory, stop = context.spec, context.scratch_directory, context.stop
         self.duplicates = BitMap()
         self._spec = spec
         self._scratch_directory = scratch_directory
         self._stop = stop
+        self._has_rewritten_inputs = context.has_rewritten_inputs
         self._watched = WatchedManifests(scratch_directory, spec.tables)
         self.manifests = self._watched.manifests
+        self._found = FoundInputs(context.job_id, self._watched, store, stop)
         # The run's positions by the hash of their id, up to `_indexed_count`.
         self._positions = KeyRuns(scratch_directory)
         self._indexed_count = 0
@@ -92,17 +94,33 @@ class SourcePoller:
         try:
             with closing(self._open_listing()) as listing:
                 duplicates = self._audit_listing(listing)
-                self._watched.append_rows(listing, BitMap(range(listing.input_count)))
+                positions = BitMap(range(listing.input_count))
+                if is_recovered:
+                    listing.check_values(positions)
+                self._watched.append_rows(listing, positions)
                 self.duplicates = duplicates
         except ManifestError:
             if not is_recovered:
                 self.manifests[0].close()
                 raise
+        listed_count = self.manifests[0].input_count
+        if is_recovered:
+            self._restore_inputs()
+        context.restored_positions.add_range(listed_count, self.manifests[0].input_count)
         self._max_fragment_count = self.manifests[0].fragment_count + MAX_APPENDED_FRAGMENT_COUNT
+
+    def save_inputs(self, snapshots: list[RunSnapshot]) -> None:
+        """Save the initial inputs that a table lacks. After a failure, the first poll does."""
+        tables = (TableProgress(self._spec, snapshot) for snapshot in snapshots)
+        with suppress(HeadraceError):
+            self._found.save_rows(unite_positions(table.remaining for table in tables))
 
     def list_source(self, command: PollSource) -> Poll:
         """The caller closes the listing."""
         poll = Poll(command)
+        if self._has_rewritten_inputs.is_set():
+            self._has_rewritten_inputs.clear()
+            self._settled_state = None
         try:
             poll.listing = listing = self._open_listing()
             poll.result.notice = listing.notice
@@ -136,11 +154,30 @@ class SourcePoller:
 
     def append_inputs(self, poll: Poll) -> None:
         """Append the inputs that a table lacks, unless they are still changing or still live."""
+        start = self.manifests[0].input_count
         if len(poll.progresses) == len(self.manifests):
             try:
                 self._append_inputs(poll)
             except ManifestError as error:
                 poll.result.notice = str(error)
+        self._save_live_inputs(poll, BitMap(range(start, self.manifests[0].input_count)))
+
+    def _save_live_inputs(self, poll: Poll, appended: BitMap) -> bool:
+        """Return whether that has succeeded."""
+        try:
+            self._found.save_rows((poll.command.live_positions - poll.result.superseded) | appended)
+        except HeadraceError as error:
+            poll.result.notice = f"cannot save the found inputs in --state: {error}"
+            return False
+        return True
+
+    def _restore_inputs(self) -> None:
+        """Append the unfinished inputs of the previous run that have left the source."""
+        for listing, positions in self._found.iterate_saved_rows():
+            self._index_positions()
+            indexes, _ = self._positions.find_entries(self._hash_rows(listing, positions)[0])
+            listed = BitMap(np.asarray(positions.to_array())[indexes].tolist())
+            self._watched.append_rows(listing, positions - listed)
 
     def _append_inputs(self, poll: Poll) -> None:
         result, manifest, self._settled_state = poll.result, self.manifests[0], None
@@ -163,6 +200,7 @@ class SourcePoller:
         result.outdated |= unite_positions(poll.returned_positions.values())
         is_stable = np.isin(digests, self._candidates)
         ready = BitMap(positions[is_stable].tolist()) - live
+        poll.listing.check_values(ready)
         self._candidates = digests[~np.isin(positions, ready.to_array())]
         result.has_unstable_inputs = bool(needed - live - ready)
         if not (result.has_unstable_inputs or result.superseded):
@@ -175,6 +213,9 @@ class SourcePoller:
             result.must_reopen = True
             return
         self._settled_state = None
+        # Otherwise a later run could replace the outcome of a row with that of its saved version.
+        if not self._save_live_inputs(poll, BitMap()):
+            return
         self._watched.append_rows(poll.listing, ready)
         poll.start = start
         for index, duplicates in enumerate(losers):

@@ -60,6 +60,10 @@ class TableContext:
     # Returns the positions that repeat an earlier row. It reads the manifest only once.
     find_duplicates: Callable[[], BitMap]
     digests: DigestCache = field(default_factory=DigestCache)
+    # The rows that only an earlier run of a watching job has found in the source.
+    restored_positions: BitMap = field(default_factory=BitMap)
+    # Set by each commit that has an outcome of another version than the listed one.
+    has_rewritten_inputs: threading.Event = field(default_factory=threading.Event)
 
 
 class TableStorage:
@@ -134,6 +138,7 @@ class TableStorage:
         elif progress is None and (is_small or self._spec.limit is not None):
             progress = self._uncommitted_progress = self._audit_manifest()
         is_audited, progress = progress is not None, progress or Progress()
+        progress = self._keep_restored_outcomes(progress)
         # After a restart, an input that has failed in this job still counts as its error.
         duplicates = progress.duplicates | (
             find_key_duplicates(
@@ -259,6 +264,8 @@ class TableStorage:
                 is_final=is_final,
                 observations=commit.observations,
             )
+        if rewritten_positions:
+            self._context.has_rewritten_inputs.set()
         if commit.type_check:
             self._resolve_type_conflicts(commit.type_check)
         return errors
@@ -276,6 +283,18 @@ class TableStorage:
         if not deleted_count:
             return ""
         return f"deleted {deleted_count:,} inputs that no longer have an output in the source table"
+
+    def _keep_restored_outcomes(self, progress: Progress) -> Progress:
+        """A file that was deleted just before its commit has an outcome, and cannot run again."""
+        if not (positions := progress.stale & self._context.restored_positions):
+            return progress
+
+        def iterate_inputs() -> Iterable[ManifestBatch]:
+            for start, input_ids, versions in self.manifest.iterate_versions():
+                yield start, input_ids, invalidate_version(versions)
+
+        found = self.committer.find_progress(iterate_inputs, positions)
+        return replace(progress, stale=(progress.stale - positions) | found.stale)
 
     def _complete_extension(self, extension: ManifestExtension) -> ManifestExtension:
         extension.due_errors = self._retries.select_due_inputs(
