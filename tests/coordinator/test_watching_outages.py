@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution import rounds
+from headrace.coordinator.attribution.canaries import TableCanaries
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
 from tests.coordinator.test_rounds import STEP_S, FakeWorker
@@ -12,14 +13,15 @@ from tests.coordinator.test_watching import WatchingHarness
 from tests.support.coordinator_harness import RUN_ID
 
 
-class RowCountingHarness(WatchingHarness):
-    """Each output has one row, which makes it a preferred canary."""
+@pytest.fixture(autouse=True)
+def count_rows(monkeypatch):
+    """For the choice of canaries, each output has one row. The harness's bundles have none."""
+    record_bundle = TableCanaries.record_bundle
 
-    def send_message(self, name, message):
-        if isinstance(message, control.ReportBundle):
-            bundle = replace(message.bundle, row_counts=[[1] * len(message.bundle.positions)])
-            message = replace(message, bundle=bundle)
-        return super().send_message(name, message)
+    def record_rows(self, bundle):
+        record_bundle(self, replace(bundle, row_counts=[[1] * len(bundle.positions)]))
+
+    monkeypatch.setattr(TableCanaries, "record_bundle", record_rows)
 
 
 class InboxWorker(FakeWorker):
@@ -28,7 +30,7 @@ class InboxWorker(FakeWorker):
     retention_s = 0.0
 
     def __init__(self, canary_stage="fetch", canary_error_type="ObjectNotFoundError"):
-        super().__init__(RowCountingHarness(), "a", lambda _, key, __: self.error_types.get(key))
+        super().__init__(WatchingHarness(), "a", lambda _, key, __: self.error_types.get(key))
         self.cluster.passes_canaries = False
         self.error_types, self.output_times_s = {}, {}
         self.canary_fields = {"stage": canary_stage, "error_type": canary_error_type}
