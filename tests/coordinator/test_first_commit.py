@@ -5,7 +5,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from headrace.coordinator import commands
+from headrace.coordinator import commands, events
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.parts import PartId
@@ -246,6 +246,20 @@ def test_parts_of_a_lone_worker_are_deleted_if_it_is_outvoted_later():
 
     cluster.finish_inputs("a")
     cluster.run_workers(10)
+
+    assert cluster.deleted_parts == [part]
+
+
+@pytest.mark.xfail(strict=True, reason="a part's file does not name the workers of its rows")
+def test_new_coordinator_uses_no_part_of_a_lost_unmatched_worker():
+    cluster = Cluster().start_first_job(["x", "a", "b"])
+    part = cluster.store_part("x")
+
+    cluster.restart_coordinator()
+    for worker_id in "ab":
+        cluster.reconnect_worker(worker_id)
+    cluster.send_event(events.PartsClaimed, RUN_ID, [part])  # It has listed the store.
+    cluster.run_workers(30)
 
     assert cluster.deleted_parts == [part]
 
