@@ -10,6 +10,7 @@
 | A renewal of the lease took several iterations of the loop | A thread renews it, unless the loop has not run for 6 s |
 | A successor gave up after 15 s without half of the workers, although they were arriving | That timeout starts again whenever more workers are connected than before |
 | After its own pause, it counted the workers that had disconnected as silent, which vacated the lease | The pause is no part of their silence |
+| It leased their inputs to the workers that reconnected first | Leasing waits for them, as after a takeover |
 
 **Not done.** Keepalives are still sent by the event loop, because a TLS socket cannot be shared with a thread. Workers reconnect if it stalls for about 4 s.
 

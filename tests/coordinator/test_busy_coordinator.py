@@ -91,7 +91,6 @@ def test_workers_that_time_out_on_a_paused_coordinator_are_not_silent():
     assert disconnect_workers_after_pause().machine.count_workers() == (0, 0)
 
 
-@pytest.mark.xfail(reason="leasing does not wait for them", strict=True, raises=AssertionError)
 def test_workers_that_time_out_on_a_paused_coordinator_keep_their_inputs():
     cluster = disconnect_workers_after_pause()
 

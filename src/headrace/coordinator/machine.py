@@ -22,7 +22,7 @@ from headrace.coordinator.commit.progress import apply_totals
 from headrace.coordinator.logs import name_table
 from headrace.coordinator.observer import RunObserver, report_outage
 from headrace.coordinator.profiles import ProfileRelay
-from headrace.coordinator.run import Run
+from headrace.coordinator.run import RECOVERY_DELAY_S, Run
 from headrace.coordinator.scheduling.allocation import JobDemand, WorkerOffer, allocate_workers
 from headrace.coordinator.scheduling.desired_workers import DesiredWorkers
 from headrace.coordinator.scheduling.electorate import Electorate, borrow_voters
@@ -52,8 +52,6 @@ from headrace.protocol.stage_tree import StageTree
 from headrace.protocol.version import get_protocol_version
 from headrace.table.commit.job_order import describe_opposite_tickets
 
-# After a restart, workers get this long to report their leases before any input is leased.
-RECOVERY_DELAY_S = 1.5
 # A job that its client submits again waits this long for the clients of lower tickets.
 RESUBMISSION_DELAY_S = 3.0
 # No worker moves for this long after a restart, when each job's share is not yet known.

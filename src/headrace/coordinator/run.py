@@ -47,6 +47,8 @@ from headrace.protocol.messages.status import JobState, JobStatus, WorkerStatus
 
 # How long a cancelled or failed run waits for its accepted outcomes to be committed.
 STOP_TIMEOUT_S = 3.0
+# After a restart, workers get this long to report their leases before any input is leased.
+RECOVERY_DELAY_S = 1.5
 # A large cluster takes seconds to reconnect. Leasing waits while workers still report their inputs,
 # which would otherwise go to other workers and run twice.
 RECOVERY_EXTENSION_PER_WORKER_S = 0.002
@@ -78,6 +80,8 @@ class Run:
         self._outbox = outbox
         self._recovery_end_s = recovery_end_s
         self._recovery_deadline_s = time_s + MAX_RECOVERY_S
+        # Until then, a worker that disconnects may have timed out on a pause of the coordinator.
+        self._pause_deadline_s = -math.inf
         self._previous_worker_count = len(job.history.list_active_workers()) * job.is_recovered
         progresses = [TableProgress(spec, snapshot) for snapshot in snapshots]
         self._progress = JobProgress(spec, snapshots, progresses, time_s)
@@ -258,8 +262,19 @@ class Run:
         """Note that a worker has left or is excluded, so that oversized inputs wait for it."""
         self._hosts.absent.add_worker(spec, departure_s)
 
+    def record_pause(self, time_s: float) -> None:
+        """Let the workers that now turn out to be disconnected return, as after a takeover."""
+        self._pause_deadline_s = time_s + RECOVERY_DELAY_S
+        self._recovery_deadline_s = time_s + MAX_RECOVERY_S
+        self._previous_worker_count = max(
+            self._previous_worker_count, len(self._membership.workers)
+        )
+
     def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Requeue the inputs of a worker whose connection has closed."""
+        if time_s < self._pause_deadline_s and self.leases.get_positions(worker_id):
+            self._recovery_end_s = max(self._recovery_end_s, time_s + RECOVERY_DELAY_S)
+            self._extend_recovery(time_s)
         self._limits.remove_worker(worker_id, time_s)
         if worker_id in self._membership.workers:
             self._failures.record_lost_worker(worker_id, time_s, is_silent=is_silent)

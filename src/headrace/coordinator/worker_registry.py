@@ -129,6 +129,8 @@ class WorkerRegistry:
             worker.last_message_s = min(worker.last_message_s + duration_s, time_s)
         for open_job in self._open_jobs.values():
             open_job.observer.record_pause(duration_s, time_s)
+            if open_job.run:
+                open_job.run.record_pause(time_s)
 
     def drain_workers(self) -> None:
         """Let all workers commit the inputs that they can finish, and then wait without a job."""
