@@ -33,3 +33,16 @@ Release 187154c against b5df334 (7d8f5f2 with faults), alternately, three runs e
 
 The expected result was a loss. Two changes explain the gain, and were not measured apart: a new coordinator no longer waits 1.5 s, and only one executor continues the order probe, which
 lowered the rows computed per committed row from 1.015-1.035 to 1.007-1.012.
+
+## After binding files, the comparison of a first job's workers, and the fixes of restores
+
+591a112 against 2f11af8, alternately, three runs each with new seeds. `weekly` ran on 18 cores of an idle EPYC, and beside it `benchmarks.archive --workers 4 --minutes-per-core 6 --mean-minutes 4 --stored-gb 1` on 12 others.
+
+| | 591a112 | 2f11af8 |
+|---|---|---|
+| `weekly`, efficiency | 0.937, 0.949, 0.953 | 0.954, 0.956, 0.951 |
+| Archive, efficiency | 0.721, 0.690, 0.796 | 0.709, 0.720, 0.616 |
+| Archive, bytes read per byte stored | 1.21, 1.03, 1.09 | 1.14, 1.22, 1.43 |
+
+`weekly` has one worker and shows no cost. The archive's jobs took 32 to 54 s for 7 to 18 recordings, so their start, their end and the seed dominate, and the medians of 0.72 and 0.71 settle nothing.
+Its worst run and its bytes suggest a cost of the first job's comparison, in which each worker decodes one recording again. That was not traced.

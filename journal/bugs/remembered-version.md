@@ -8,3 +8,5 @@
 By calculation that errs once in two million inputs, which costs one construction.
 
 **Test.** `test_filter_does_not_remember_the_rows_of_an_earlier_version`.
+
+**Cost.** The executor that had the earlier version is replaced, with the stages that are fused into it. An independent test counted 8 loads of a `map` class behind a filter for 8 versions of one file, where there had been one. That is a known issue.
