@@ -15,6 +15,7 @@ from headrace.protocol.messages.observation import (
     FileDigest,
     Observation,
 )
+from headrace.table.commit.pipelines import PipelineFingerprint, record_files
 from tests.support.coordinator_harness import (
     RUN_ID,
     STAGES,
@@ -362,3 +363,15 @@ def test_worker_of_another_release_gets_no_run_and_the_job_waits():
     assert "another Headrace release" in cluster.get_status().message
     cluster.connect_worker("b")
     assert cluster.request_lease("b", 1)
+
+
+def test_record_of_an_earlier_release_stops_requiring_a_file_that_is_exempt():
+    recorded = build_weights("fonts")
+    observation = replace(recorded, files=(FileDigest("/model.pt", "fonts", "exempt"),))
+    electorate = Electorate("a", [recorded])
+
+    electorate.report("a", observation)
+
+    assert not electorate.agreement.fault
+    pipeline = record_files(PipelineFingerprint([], "", files=[recorded]), electorate.accepted)
+    assert pipeline.files == [replace(recorded, files=())]

@@ -1,5 +1,6 @@
 """What a call reads is binding unless its input names it, even if it is missing, empty or new."""
 
+import asyncio
 import ctypes
 import functools
 import hashlib
@@ -8,6 +9,7 @@ import os
 import shutil
 import sqlite3
 import subprocess
+import time
 import urllib.request
 from contextlib import closing
 from pathlib import Path
@@ -393,3 +395,101 @@ def test_flag_that_appears_just_after_a_test_for_it_is_no_change(run_job, tmp_pa
     assert run_job(check_flag, range(3)).committed_count == 3
     assert run_job(check_flag, [100]).committed_count == 1
     assert flag_path.exists()
+
+
+def get_cache_path(directory, row):
+    return directory / hashlib.sha256(row["input_id"].encode()).hexdigest()
+
+
+def test_later_stage_may_fill_the_cache_of_an_earlier_one(tmp_path):
+    def read_cache(row):
+        path = get_cache_path(tmp_path, row)
+        return {"path": str(path), "weight": read_after_test(path)}
+
+    def write_cache(row):
+        if not os.path.exists(row["path"]):
+            Path(row["path"]).write_text(row["weight"])
+        return row
+
+    with hr.LocalCluster(memory="768MiB", cpus=1, resources={"writer": 1}) as cluster:
+        for count in (4, 8, 12):
+            rows = hr.from_items([{"input_id": f"clip-{key}"} for key in range(count)])
+            rows = rows.map(read_cache).map(write_cache, resources={"writer": 1})
+            job = cluster.client.submit(rows.write_delta(tmp_path / "table"))
+            assert job.wait(TIMEOUT_S).committed_count == 4
+
+
+def test_generator_may_fill_its_cache_after_its_rows(cluster, tmp_path):
+    def generate_rows(row):
+        path = get_cache_path(tmp_path / "cache", row)
+        weight = read_after_test(path)
+        for _ in range(3):
+            yield {"weight": weight}
+            time.sleep(0.1)
+        if not path.exists():
+            path.write_text(weight)
+
+    for count in (2, 4, 6):
+        if count == 6:
+            shutil.rmtree(tmp_path / "cache")
+        (tmp_path / "cache").mkdir(exist_ok=True)
+        rows = hr.from_items([{"input_id": f"clip-{key}"} for key in range(count)])
+        job = cluster.client.submit(rows.flat_map(generate_rows).write_delta(tmp_path / "table"))
+        assert job.wait(TIMEOUT_S).committed_count == 2
+
+
+def test_async_call_may_poll_for_the_file_of_a_server(cluster, tmp_path):
+    async def read_result(row):
+        path = get_cache_path(tmp_path, row)
+        while row["input_id"] == "slow" and not os.path.exists(path):
+            (tmp_path / "polling").touch()
+            await asyncio.sleep(0.05)
+        await asyncio.sleep(0.5)
+        return {"text": path.read_text() if row["input_id"] == "slow" else "fast"}
+
+    rows = hr.from_items([{"input_id": "slow"}, {"input_id": "fast"}])
+    job = cluster.client.submit(rows.map(read_result).write_delta(tmp_path / "table"))
+    wait_until((tmp_path / "polling").exists)
+    time.sleep(2)  # The other input has then usually emitted its row.
+    (tmp_path / "result").write_text("done")
+    (tmp_path / "result").rename(get_cache_path(tmp_path, {"input_id": "slow"}))
+
+    assert job.wait(TIMEOUT_S).committed_count == 2
+
+
+def test_call_may_compile_a_library_that_an_earlier_job_has_found(run_job, tmp_path):
+    def write_library():
+        subprocess.run(["true"], check=True)
+        path.write_text(f"1 {time.time_ns()}")
+
+    def score_row(row):
+        if not path.exists():
+            write_library()
+        return {"weight": path.read_text()[0]}
+
+    path = tmp_path / "kernel.so"
+    write_library()
+    run_job(score_row, range(3))
+    path.unlink()
+
+    assert run_job(score_row, range(6)).committed_count == 3
+
+
+def test_long_text_may_be_tested_as_a_path(run_job):
+    def measure_text(row):
+        words = (f"{chr(97 + i % 26)}{chr(97 + i * i // 26 % 26)}" for i in range(1300))
+        return {"is_file": os.path.isfile(" ".join(words) + row["input_id"])}
+
+    assert run_job(measure_text, range(8)).committed_count == 8
+
+
+def test_file_that_a_call_builds_may_be_built_again_after_a_job_has_found_it(run_job, weights_path):
+    def score_row(row):
+        if not weights_path.exists():
+            weights_path.write_text(f"1 {time.time_ns()}")
+        return {"weight": weights_path.read_text()[0]}
+
+    assert [run_job(score_row, range(count)).committed_count for count in (3, 6)] == [3, 3]
+    weights_path.unlink()
+
+    assert run_job(score_row, range(9)).committed_count == 3

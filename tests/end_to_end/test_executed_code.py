@@ -171,3 +171,67 @@ def test_new_seed_of_torch_is_refused_if_the_constructor_draws(
         script = f"import torch; torch.manual_seed({seed})\n{stage}{PIPELINE}"
         (tmp_path / "pipeline.py").write_text(script)
         run_job(2 + seed, "--memory=2GiB", expected_code=seed and expected_code)
+
+
+@pytest.mark.parametrize("run_job", ["local"], indirect=True)
+def test_replay_decides_about_an_edit_of_only_such_code(run_job, tmp_path):
+    write_project(tmp_path, name := "pickle_of_module")
+    run_job(2)
+    edit_project(tmp_path, name, "100 * get_scale()", "get_scale() * 100")
+    run_job(3, "--on-change=replay")
+    run_job(4)
+    edit_project(tmp_path, name, "1.00", "2.00")
+
+    assert "column 'score'" in run_job(5, "--on-change=replay", expected_code=1).stderr
+    assert "which has changed" in run_job(5, expected_code=1).stderr
+
+
+CONFIGURED_NET = """
+{imports}
+import atexit
+
+class Application:
+    def add_command(self, function):
+        return function
+
+application = Application()
+print({prefix}REPORT_PATH)
+
+class Net:
+    def forward(self):
+        return 100 * {prefix}SCALE * len({prefix}RUN_ID)
+
+@application.add_command
+def print_report():
+    print("week1")
+
+def write_report():
+    return "week1"
+
+atexit.register(write_report)
+"""
+
+
+@pytest.mark.parametrize("run_job", ["local"], indirect=True)
+@pytest.mark.parametrize(
+    ("imports", "prefix"),
+    [
+        ("import studio.config", "studio.config."),
+        ("import studio.config as settings", "settings."),
+        ("from . import config", "config."),
+        ("from .config import *", ""),
+    ],
+)
+def test_such_code_binds_only_the_values_that_it_reads(run_job, tmp_path, imports, prefix):
+    write_project(tmp_path, "pickle_of_module")
+    for week, scale in enumerate(("1.00", "1.00", "1.01"), 1):
+        config = f"SCALE = {scale}\nRUN_ID = 'week{week}'\nREPORT_PATH = 'week{week}.html'\n"
+        (tmp_path / "studio/config.py").write_text(config)
+        net = CONFIGURED_NET.format(imports=imports, prefix=prefix)
+        (tmp_path / "studio/net.py").write_text(net.replace("week1", f"week{week}"))
+        if week == 2:
+            options = '"table", volatile_values=["RUN_ID"]'
+            edit_project(tmp_path, "pickle_of_module", '"table"', options)
+        result = run_job(1 + week, expected_code=int(week == 3))
+
+    assert "uses value studio.config.SCALE, which has changed" in result.stderr

@@ -458,6 +458,10 @@ class Agreement:
                 relevant = record.remove_volatile_files(observation)
                 if recorded.agrees_with(relevant):
                     observation = _require_files(observation, recorded)
+                    if recorded.is_own:  # An earlier job has written it, and a later one may too.
+                        observation = replace(observation, is_own=True)
+                elif record.defer_to_replay(observation):
+                    continue
                 elif recorded.is_binding_for(observation) and record.on_change != "keep":
                     self._refuse_change(record, relevant, recorded)
                     is_refused = True
@@ -581,7 +585,10 @@ def _narrow_readers(observation: Observation, other: Observation) -> Observation
 def _require_files(observation: Observation, recorded: Observation) -> Observation:
     """A file that an earlier job has required stays so, although this one has downloaded it."""
     digests = {file.digest for file in recorded.files if file.role == "required"}
-    files = [replace(f, role="required") if f.digest in digests else f for f in observation.files]
+    files = [
+        replace(file, role="required") if file.digest in digests and file.role != "exempt" else file
+        for file in observation.files
+    ]
     return replace(observation, files=tuple(files))
 
 

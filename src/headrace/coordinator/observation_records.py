@@ -1,9 +1,10 @@
 """The files and libraries that one table has recorded, under the stage indexes of the job."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
+from headrace.protocol.fingerprint_components import is_volatile_in
 from headrace.protocol.messages.job import JobSpec
 from headrace.protocol.messages.observation import (
     INSTALLED_CONSTRUCTION,
@@ -27,6 +28,8 @@ class ObservationRecord:
             must then be invalidated, and the run opened again.
         has_volatile_change: A stage has opened a volatile file that is not as it was for the first
             rows of the table.
+        is_replaying: Returns whether the table's replay has no verdict yet. `JobReplay` sets it.
+        has_code_change: With `on_change="replay"`: recorded code differs, so the replay is strict.
     """
 
     def __init__(
@@ -35,7 +38,8 @@ class ObservationRecord:
         self.table_index = table_index
         self.on_change = spec.tables[table_index].on_change
         self.change = ""
-        self.has_volatile_change = False
+        self.has_volatile_change = self.has_code_change = False
+        self.is_replaying: Callable[[], bool] = lambda: False
         self.accepted: dict[ObservationKey, Observation] = {}
         self._job_id = job_id
         self._indexes = spec.list_table_stages(table_index)
@@ -64,6 +68,13 @@ class ObservationRecord:
             recorded is None or recorded.agrees_with(self.remove_volatile_files(observation))
         )
 
+    def defer_to_replay(self, observation: Observation) -> bool:
+        """Return whether the replay decides about an `observation` that differs from the record."""
+        if observation.kind != "code" or self.on_change != "replay" or not self.is_replaying():
+            return False
+        self.has_code_change = True
+        return True
+
     def add_volatile_file(self, observation: Observation) -> None:
         if observation.stage_index in self.stages and (
             not observation.volatile_path or self._is_volatile(observation)
@@ -87,6 +98,9 @@ class ObservationRecord:
         ]
 
     def _is_volatile(self, observation: Observation) -> bool:
+        if observation.kind == "code":
+            fingerprint = self.stages[observation.stage_index].fingerprint
+            return is_volatile_in(observation.identifier, fingerprint)
         path = observation.volatile_path
         return bool(path) and is_volatile(path, self.stages[observation.stage_index].volatile_files)
 

@@ -51,10 +51,14 @@ class _ModuleIndex:
         # The definitions, and the other statements that bind no variable, such as calls.
         self.definitions: list[_Definition] = []
         self.effects: list[ast.stmt] = []
+        # The variables that hold the result of a call.
+        self.assigned_names: set[str] = set()
         for statement in filter(_is_run_by_import, tree.body):
             if isinstance(statement, _Definition):
                 self.definitions.append(statement)
-                self.statements[statement.name].append(statement)
+                owners = self.assigned_names & set(map(_get_root_name, statement.decorator_list))
+                for name in (statement.name, *owners):
+                    self.statements[name].append(statement)
                 continue
             for name, reference in _iterate_imports(statement, package):
                 self.imports[name].append(reference)
@@ -67,6 +71,33 @@ class _ModuleIndex:
             self.effects += () if is_assignment else (statement,)
             for name in _list_names(statement, only_bound=is_assignment):
                 self.statements[name].append(statement)
+            if is_assignment and isinstance(getattr(statement, "value", None), ast.Call):
+                self.assigned_names |= _list_names(statement, only_bound=True)
+        self.definition_names = {node.name for node in self.definitions}
+        others = (item for item in tree.body if not isinstance(item, _Definition))
+        self.bound_names = self.definition_names.union(
+            self.imports,
+            *(_list_names(item, only_bound=True) for item in filter(_is_run_by_import, others)),
+        )
+
+    def select_statements(self, path: str) -> list[ast.stmt]:
+        """Return those that can affect `path`. Each attribute of an import has its own."""
+        name = path.partition(".")[0]
+        statements = self.statements.get(name, [])
+        if name not in self.imports or path == name:
+            return list(statements)
+        module_names = (item[0] for item in self.imports[name] if path.startswith(f"{item[0]}."))
+        depth = max((item.count(".") for item in module_names), default=0) + 2
+        prefix = ".".join([*path.split(".")[:depth], ""])
+        return [
+            statement
+            for statement in statements
+            if isinstance(statement, _Definition)
+            or any(
+                prefix.startswith(f"{item}.") or f"{item}.".startswith(prefix)
+                for item in _list_paths(statement)
+            )
+        ]
 
 
 def _compute_digests(
@@ -76,42 +107,72 @@ def _compute_digests(
     registered = (item for name in module_names for item in _list_registered_names(name))
     for module_name, name in {*references, *registered}:
         if module_name in SCRIPT_MODULE_NAMES:
-            digest = _script_digests.get(name)
-        else:
-            digest = _hash_closure((module_name, name)) if _is_local_module(module_name) else None
-        if digest:
-            owner = "the script" if module_name in SCRIPT_MODULE_NAMES else f"module {module_name}"
-            digests[f"{name} of {owner}" if name else owner] = digest
+            if digest := _script_digests.get(name):
+                digests[f"{name} of the script"] = digest
+        elif _is_local_module(module_name):
+            digests |= _hash_closure((module_name, name))
     return digests
 
 
-def _hash_closure(root: Reference) -> str:
-    references, visited, descriptions = [root], {root}, []
-    for module_name, name in references:
+def _hash_closure(root: Reference) -> dict[str, str]:
+    """Return one digest for the definitions that `root` reaches, and one for each variable.
+
+    A variable has its own, so that `volatile_values` can omit it without changing another.
+    """
+    root_name = f"{root[1]} of module {root[0]}" if root[1] else f"module {root[0]}"
+    descriptions = defaultdict[str, set[str]](set, {root_name: set()})
+    references, visited = [root], {root}
+    for module_name, path in references:
         index = _read_index(module_name)
-        is_bound = index and (name in index.statements or name in index.imports)
-        if name and not is_bound and (submodule := (f"{module_name}.{name}", "")) not in visited:
-            references.append(submodule)
-            visited.add(submodule)
-        if not index:
-            continue
-        names = [name] if name else [*index.statements, *index.imports]
-        mentioned = [(module_name, item) for item in names]
-        mentioned += index.imports.get(name, ())
-        if name and not is_bound:
-            mentioned += [(item[0], name) for item in index.imports.get("*", ())]
-        if statements := index.statements.get(name):
-            syntax = describe_syntax(ast.Module(list(statements), []), is_portable=True)
-            descriptions.append(repr((module_name, name, syntax)))
-            for statement in statements:
-                mentioned += [(module_name, item) for item in _list_names(statement)]
-                mentioned += [item for _, item in _iterate_imports(statement, index.package)]
-        if name in index.imports:
-            descriptions.append(repr((module_name, name, index.imports[name])))
+        name, _, attributes = path.partition(".")
+        mentioned = []
+        if not index or name not in index.bound_names:
+            mentioned += [(f"{module_name}.{name}", attributes)] if name else []
+        if index:
+            mentioned += _follow_name(module_name, path, index)
+            is_variable = name not in index.imports and name not in index.definition_names
+            key = f"value {module_name}.{name}" if is_variable else root_name
+            if statements := index.select_statements(path):
+                syntax = describe_syntax(ast.Module(statements, []), is_portable=True)
+                descriptions[key].add(repr((module_name, name, syntax)))
+                for statement in statements:
+                    mentioned += _list_references(statement, module_name, index.package)
+            if name in index.imports:
+                descriptions[key].add(repr((module_name, name, index.imports[name])))
         references += (new_references := set(mentioned) - visited)
         visited |= new_references
-    text = "\n".join(sorted(descriptions))
+    return {key: _hash_lines(lines) for key, lines in descriptions.items()}
+
+
+def _hash_lines(lines: set[str]) -> str:
+    text = "\n".join(sorted(lines))
     return hashlib.sha256(text.encode(errors="backslashreplace")).hexdigest()[:_DIGEST_LENGTH]
+
+
+def _follow_name(module_name: str, path: str, index: _ModuleIndex) -> list[Reference]:
+    """Return what `path` stands for: all variables if it is empty, or else what it imports."""
+    if not path:
+        return [(module_name, name) for name in (*index.bound_names, *index.statements)]
+    if (name := path.partition(".")[0]) in index.bound_names:
+        return [_resolve_import(path, item) for item in index.imports.get(name, ())]
+    return [(module_name, "__getattr__"), *((item[0], path) for item in index.imports.get("*", ()))]
+
+
+def _list_references(statement: ast.stmt, module_name: str, package: str) -> list[Reference]:
+    paths = _list_paths(statement)
+    return [(module_name, path) for path in paths] + [
+        _resolve_import(path, reference)
+        for name, reference in _iterate_imports(statement, package)
+        for path in [path for path in paths if path.partition(".")[0] == name] or [name]
+    ]
+
+
+def _resolve_import(path: str, reference: Reference) -> Reference:
+    """Return the reference for `path`, whose first name an import has bound to `reference`."""
+    (name, _, attributes), (module_name, variable) = path.partition("."), reference
+    if attributes and not variable and module_name.startswith(f"{name}."):
+        module_name = name  # `import a.b` binds `a`.
+    return module_name, ".".join(filter(None, (variable, attributes)))
 
 
 def _list_registered_names(module_name: str) -> list[Reference]:
@@ -119,24 +180,36 @@ def _list_registered_names(module_name: str) -> list[Reference]:
     if not (_is_local_module(module_name) and (index := _read_index(module_name))):
         return []
     module = sys.modules[module_name]
+
+    def may_register(callee: ast.expr) -> bool:
+        """A stage reaches an object that this module creates, such as a CLI, only by its name."""
+        return not (_get_root_name(callee) in index.assigned_names or _is_standard(callee, module))
+
     names = {
         node.name
         for node in index.definitions
-        if not all(_is_standard(item, module) for item in node.decorator_list)
+        if any(map(may_register, node.decorator_list))
         or _has_subclass_hook(get_module_variable(module, node.name))
     }
-    names.update(name for statement in index.effects for name in _list_names(statement))
+    effects = [
+        item for item in index.effects if not isinstance(item, ast.Expr) or may_register(item.value)
+    ]
+    names.update(name for statement in effects for name in _list_names(statement))
     names = {name for name in names if _is_local_code(get_module_variable(module, name))}
-    for statement in index.effects:
+    for statement in effects:
         if any(isinstance(node, ast.Lambda) for node in ast.walk(statement)):
-            names.update(_list_names(statement))
+            names.update(_list_paths(statement))
     return [(module_name, name) for name in names]
 
 
-def _is_standard(decorator: ast.expr, module: ModuleType) -> bool:
-    while isinstance(decorator, ast.Call | ast.Attribute):
-        decorator = decorator.func if isinstance(decorator, ast.Call) else decorator.value
-    value = get_module_variable(module, getattr(decorator, "id", ""))
+def _get_root_name(callee: ast.expr) -> str:
+    while isinstance(callee, ast.Call | ast.Attribute):
+        callee = callee.func if isinstance(callee, ast.Call) else callee.value
+    return getattr(callee, "id", "")
+
+
+def _is_standard(callee: ast.expr, module: ModuleType) -> bool:
+    value = get_module_variable(module, _get_root_name(callee))
     owner = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
     return str(owner).partition(".")[0] in sys.stdlib_module_names
 
@@ -194,14 +267,22 @@ def _is_run_by_import(statement: ast.stmt) -> bool:
 
 
 def _list_names(root: ast.AST, *, only_bound: bool = False) -> set[str]:
+    return {path.partition(".")[0] for path in _list_paths(root, only_bound=only_bound)}
+
+
+def _list_paths(root: ast.AST, *, only_bound: bool = False) -> set[str]:
+    """Return the names in `root`, each with the attributes that follow it, as in `config.SCALE`."""
     names, nodes = set(), [root]
+    suffixes: dict[ast.AST, str] = {}
     for node in nodes:
         annotation = (
             node.annotation if isinstance(node, ast.arg) else getattr(node, "returns", None)
         )
         nodes += (child for child in ast.iter_child_nodes(node) if child is not annotation)
-        if isinstance(node, ast.Name) and (type(node.ctx) is ast.Store or not only_bound):
-            names.add(node.id)
+        if isinstance(node, ast.Attribute) and not node.attr.startswith("__"):
+            suffixes[node.value] = f".{node.attr}{suffixes.get(node, '')}"
+        elif isinstance(node, ast.Name) and (type(node.ctx) is ast.Store or not only_bound):
+            names.add(node.id + suffixes.get(node, ""))
         elif isinstance(node, _Definition) and not isinstance(root, _Definition):
             names.add(node.name)  # It is defined under a condition.
     return names

@@ -78,6 +78,11 @@ def is_volatile(component: str, volatile_names: Iterable[str]) -> bool:
     return path is not None and any(_normalize(name) in _normalize(path) for name in volatile_names)
 
 
+def is_volatile_in(component: str, fingerprint: dict[str, str]) -> bool:
+    """Return whether the `volatile_values` that a stage's `fingerprint` has omit `component`."""
+    return is_volatile(component, _select_components(fingerprint, VOLATILE_PREFIX))
+
+
 def hide_keys(component: str, named_keys: Container[str]) -> str:
     """Return `component` with a digest for each key but `named_keys`. A table stores the result."""
 

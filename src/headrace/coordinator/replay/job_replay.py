@@ -100,6 +100,7 @@ class JobReplay:
         # When the whole sample then runs, for the last time.
         self._last_run_s = math.inf
         self._is_strict = snapshot.has_unaccepted_pipeline
+        context.record.is_replaying = lambda: not self.has_verdict
         # A job without inputs has no output with which the table would adopt its fingerprint.
         self._is_adopting = snapshot.has_outdated_fingerprint and not (
             input_count or snapshot.scan_tasks or job.get_spec().watch_s
@@ -140,7 +141,10 @@ class JobReplay:
                 self._start_trial(self.sample)
             if not (verdict := self._trials.advance()):
                 return
-            self._handle_verdict(verdict)
+            if self._context.record.has_code_change and not self._is_strict:
+                self._is_strict = True  # The next trial compares the whole sample.
+            else:
+                self._handle_verdict(verdict)
 
     def reject_pipeline(self, verdict: Verdict) -> None:
         """Apply the table's `on_change` to the differences of `verdict`."""

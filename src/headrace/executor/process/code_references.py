@@ -9,7 +9,7 @@ from itertools import accumulate
 from types import FrameType, ModuleType
 from typing import Any
 
-# A module, and one of its variables or "" for all.
+# A module, and one of its variables, with any attributes, or "" for all.
 Reference = tuple[str, str]
 # Given new references and the names of new modules, it returns digests by their description.
 CodeDigester = Callable[[Iterable[Reference], Iterable[str]], dict[str, str]]

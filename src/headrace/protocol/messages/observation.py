@@ -22,7 +22,8 @@ ObservationKey = tuple[int, ObservationKind, str]
 #           compared with the downloads of the same name.
 # optional: another construction may read it or not, as with a cache or a scratch file.
 # installed: it is exempt. It is compared if the other side has the same `relative_path`.
-FileRole = Literal["required", "download", "optional", "installed"]
+# exempt:   a record of release ab58ba4 may require it. It matches that, and no table stores it.
+FileRole = Literal["required", "download", "optional", "installed", "exempt"]
 # Digests of a file's path and directory entries. Two opens that share one have the same file.
 FileIds = tuple[int, ...]
 
@@ -87,6 +88,11 @@ class Observation(Struct, frozen=True, omit_defaults=True):
     def is_retractable(self) -> bool:
         """Whether a write by a stage makes the file a scratch file."""
         return self.is_own or self.value == MISSING_VALUE
+
+    @property
+    def is_missing_once(self) -> bool:
+        """Whether only one input has looked for the file, as for an entry that a cache lacks."""
+        return self.value == MISSING_VALUE and bool(self.readers)
 
     def is_binding_for(self, other: "Observation") -> bool:
         """Return whether rows from `other`, if it has another value, would mix two pipelines."""

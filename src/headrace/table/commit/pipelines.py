@@ -138,7 +138,7 @@ def describe_volatile_remedy(path: str) -> str:
 
 def build_file_refusal(difference: str, path: str) -> TableError:
     """`path` is empty if `difference` is about code."""
-    remedy = "Pass"
+    remedy = 'Pass on_change="replay" (--on-change replay) if the change is harmless, or else'
     if path:
         volatile_remedy = describe_volatile_remedy(path)
         remedy = f"If the file is data that changes between jobs, {volatile_remedy}. Otherwise pass"
@@ -259,10 +259,12 @@ def record_files(
     files = {item.key: item for item in pipeline.files}
     for item in observations:
         # The path of a call's file may name an input, and must not outlive that input's deletion.
-        files[item.key] = replace(item, name="") if item.kind == "file" else item
-    return replace(
-        pipeline, files=[files[k] for k in sorted(files) if files[k].value != RETRACTED_VALUE]
-    )
+        name = "" if item.kind == "file" else item.name
+        digests = tuple(file for file in item.files if file.role != "exempt")
+        files[item.key] = replace(item, name=name, files=digests)
+        if item.value == RETRACTED_VALUE or item.is_missing_once:
+            del files[item.key]
+    return replace(pipeline, files=[files[key] for key in sorted(files)])
 
 
 def _move_files(old: PipelineFingerprint, stages: list[str]) -> list[Observation]:

@@ -122,6 +122,8 @@ class CallFiles:
         is_large = is_new and observation.is_in_row and stamp.size_bytes > _MAX_ROW_FILE_BYTES
         if is_large and (observation := self._run.narrow_readers(observation)).readers:
             return
+        if self._has_appeared(observation, stamp):
+            return self._run.retract_file(observation)
         attempt_ids = [item.attempt_id for item in inputs]
         with self._waits.count_acceptance_wait():
             is_scratch = await self._run.is_scratch_file(file.path, observation, stamp, attempt_ids)
@@ -183,9 +185,17 @@ class CallFiles:
             observation,
             readers=frozenset(item.checksum for item in readers),
             is_unnamed=not is_named,
+            is_own=file.is_library,  # A stage of an earlier job may have compiled it.
             position=readers[0].position if is_named and len(readers) == 1 else None,
             is_in_row=not known and any(os.fsencode(file.path) in item.row for item in readers),
         )
+
+    def _has_appeared(self, observation: Observation, stamp: Stamp) -> bool:
+        """Return whether an input reads a new file that only it has looked for, as after a poll."""
+        if not self._run.is_written_in_run(stamp):
+            return False
+        known = self._run.get_known(observation.key) or self._run.find_pending(observation.key)
+        return bool(known and known.is_missing_once and _has_common_reader(known, observation))
 
     async def _compare_value(
         self, observation: Observation, value: str, inputs: list[RunningInput]
@@ -221,7 +231,8 @@ class CallFiles:
             await self._run.record_final_version(file.path, stamp)
         # What a stage computes may differ between workers, unlike what it downloads.
         is_model = is_shared or bool(known and known.value != MISSING_VALUE and not known.readers)
-        if is_model and self._uses_network():
+        # The subprocess that compiles a library counts as a use of the network.
+        if is_model and self._uses_network() and not file.is_library:
             if digest := await self._waits.read_digest(file.path, stamp):
                 await self._compare_value(observation, digest, inputs)
         elif is_shared:
@@ -241,15 +252,15 @@ class CallFiles:
 
     async def _record_write(self, file: OpenedFile) -> None:
         observation = _describe(file)
-        known = self._run.get_known(observation.key)
         self._pending_files.pop(("missing", observation.key), None)
         # A call that writes a file again after reading it has a cache or a temporary file.
         if not file.is_read:
             is_rewritten = self._own_files.get(observation.key, "written") != "written"
             state: _OwnState = "rewritten" if is_rewritten else "written"
             _add_recent_item(self._own_files, observation.key, state, _MAX_RECENT_FILE_COUNT)
-            if is_rewritten or (known and known.value == MISSING_VALUE):
+            if is_rewritten:
                 self._run.retract_file(observation)
+            self._run.retract_missing_file(observation)
         await self._run.record_write(file.path)
 
     def _add_pending_file(
@@ -285,11 +296,19 @@ class CallFiles:
         known = self._run.get_known(observation.key)
         if file.is_library or is_snapshot(file.name) or (known and known.is_own):
             return
-        is_recorded = observation.is_unnamed and self._run.can_record(observation)
+        # A committed input may have filled a cache on another disk, and its rows are only compared.
+        is_repeated = any(item.is_canary for item in inputs) and (
+            not known or _has_common_reader(known, observation)
+        )
+        is_recorded = (
+            observation.is_unnamed and not is_repeated and self._run.can_record(observation)
+        )
         if not is_recorded and (observation := self._run.narrow_readers(observation)).readers:
             return
         if not await self._run.has_own_write(file.path):
             await self._compare_value(observation, MISSING_VALUE, inputs)
+            if self._run.has_written_path(file.path):  # A stage has created it during the vote.
+                self._run.retract_missing_file(observation)
 
     async def _check_kept_file(
         self, file: OpenedFile, stamp: Stamp, inputs: list[RunningInput]
@@ -337,6 +356,10 @@ class CallFiles:
 
 def _describe(file: OpenedFile) -> Observation:
     return replace(describe_file(file.stage_index, file.name), volatile_path=file.volatile_path)
+
+
+def _has_common_reader(first: Observation, second: Observation) -> bool:
+    return not (first.readers or frozenset()).isdisjoint(second.readers or ())
 
 
 def _add_recent_item(items: OrderedDict[K, V], key: K, value: V, max_count: int) -> None:

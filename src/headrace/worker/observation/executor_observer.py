@@ -25,7 +25,7 @@ from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import BACKOFF
 from headrace.worker.observation.call_files import CallFiles
 from headrace.worker.observation.executor_waits import ExecutorWaits
-from headrace.worker.observation.exemptions import Exemptions
+from headrace.worker.observation.exemptions import Exemptions, was_observed
 from headrace.worker.observation.file_reader import EMPTY_DIGEST, Stamp
 from headrace.worker.observation.input_names import RunningInput
 from headrace.worker.observation.installed_files import InstalledFiles
@@ -40,6 +40,8 @@ _BYTECODE_PATTERN = re.compile(rb"__pycache__/([^/.]+)\.[^/]+\.pyc$")
 _SCRATCH_SUFFIXES = (".c", ".cpp", ".cu", ".h", ".hpp", ".i", ".o", ".s", ".log", ".pid")
 # SQLite keeps the latest transactions of a database in a file with this suffix.
 _DATABASE_LOG_SUFFIX = "-wal"
+# NAME_MAX of Linux.
+_MAX_NAME_BYTES = 255
 
 
 class _LoadedFile(NamedTuple):
@@ -77,6 +79,8 @@ class ExecutorObserver:
         self._written_files: dict[tuple[int, str], OpenedFile] = {}
         # Under the gate: the keys of `_loaded_files` that Python code has opened.
         self._python_keys: set[tuple[int, str]] = set()
+        # The exempt files of the constructors that a record of release ab58ba4 may require.
+        self._exempt_paths: set[str] = set()
         self._has_voted = False
         self._waits = ExecutorWaits(run_observer)
         self._open_files = OpenFiles(self._files, self._waits.read_digest)
@@ -118,6 +122,8 @@ class ExecutorObserver:
         # Python reads a module's bytecode in place of its source, if it has any.
         if not call.flags & WRITE_FLAGS:
             call = call._replace(name=_BYTECODE_PATTERN.sub(rb"\1.py", call.name))
+        if max(map(len, call.name.split(b"/"))) > _MAX_NAME_BYTES:
+            return None  # No file has this name, which may be a text that the stage has tested.
         path = os.fsdecode(call.path)
         if call.is_program and os.path.dirname(path) in os.get_exec_path():
             return None  # It is installed, like a library.
@@ -127,6 +133,8 @@ class ExecutorObserver:
         if self._source_files.add_file(index, normal_path, is_observed=is_observed):
             return None
         if self._exemptions[index].is_exempt(normal_path):
+            if not self.is_constructed and was_observed(normal_path):
+                self._exempt_paths.add(normal_path)
             if is_write:  # It may be read through a symlink.
                 self._run.written_files.add_file((compute_path_id(normal_path),))
             elif is_observed and not (self.is_constructed or call.is_program):
@@ -190,7 +198,7 @@ class ExecutorObserver:
     async def check_construction(self) -> bool:
         """Return True once the constructors' files are accepted, or False if one has changed."""
         self.is_constructed = True
-        observations, earlier_files = [], list[FileDigest]()
+        observations, earlier_files = [], await self._list_exempt_digests()
         for index in self._user_indexes:
             if (files := await self._list_digests(index)) is None:
                 return False
@@ -320,6 +328,15 @@ class ExecutorObserver:
                 )
                 files += [FileDigest(key[1], digest, "optional")] if digest else []
         return sorted(files, key=lambda file: file.path)
+
+    async def _list_exempt_digests(self) -> list[FileDigest]:
+        files = []
+        paths = sorted(self._exempt_paths)
+        for path, stamp in zip(paths, await self._files.read_stamps(paths), strict=True):
+            if stamp and stamp.size_bytes:
+                digest = await self._waits.wait_for_digest(self._files.compute_digest(path, stamp))
+                files += [FileDigest(path, digest, "exempt")] if digest else []
+        return files
 
     async def _check_volatile_file(self, file: OpenedFile) -> None:
         observation = describe_file(file.stage_index, file.name)

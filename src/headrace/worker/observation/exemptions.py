@@ -76,6 +76,15 @@ def list_exempt_paths(scratch_directory: Path) -> list[str]:
     return [resolve(path) for path in paths for resolve in (os.path.abspath, os.path.realpath)]
 
 
+def was_observed(path: str) -> bool:
+    """Return whether release ab58ba4 can have recorded a file that is exempt now."""
+    roots = list(map(os.environ.get, ("MPLCONFIGDIR", "TORCH_EXTENSIONS_DIR", "XDG_CONFIG_HOME")))
+    if cache := os.environ.get("XDG_CACHE_HOME"):
+        roots += (f"{cache}/{name}" for name in _CACHE_NAMES)
+    prefixes = tuple(f"{os.path.abspath(root)}/" for root in roots if root)
+    return path.startswith(prefixes) or "/.cache/huggingface/download/" in path
+
+
 def is_machine_state(path: str) -> bool:
     """Return whether an exempt file differs between machines by design. It blocks."""
     prefixes = tuple(f"{os.path.abspath(item)}/" for item in _list_state_paths())

@@ -103,6 +103,8 @@ class RunObserver:
         # Tables that share a stage may have recorded different contents of one file.
         self._recorded_values: set[tuple[ObservationKey, str]] = set()
         self._file_counts: Counter[FileQuota] = Counter()
+        # The stages that have looked for a missing file.
+        self._missing_stage_indexes: set[int] = set()
         # By stage index: the readers of each known file that has any.
         self._input_files = defaultdict[int, dict[ObservationKey, frozenset[int]]](dict)
         # By file: how many executors were replaced to see whether another input opens it.
@@ -178,9 +180,12 @@ class RunObserver:
 
     async def has_own_write(self, path: str) -> bool:
         """Return whether a stage has written a path that has no file, or it is a directory."""
-        if self.written_files.has_file((compute_path_id(os.path.normpath(path)),)):
+        if self.has_written_path(path):
             return True
         return await self.files.run_call(partial(os.path.exists, path))
+
+    def has_written_path(self, path: str) -> bool:
+        return self.written_files.has_file((compute_path_id(os.path.normpath(path)),))
 
     async def record_final_version(self, path: str, stamp: Stamp) -> None:
         """From now on, another version of the job's own file is foreign without another write."""
@@ -210,6 +215,13 @@ class RunObserver:
                 replace(observation, value=RETRACTED_VALUE, readers=frozenset(), is_own=True)
             )
 
+    def retract_missing_file(self, observation: Observation) -> None:
+        """Take the creation of a file, which any stage may have looked for."""
+        for stage_index in self._missing_stage_indexes:
+            known = self._known.get((stage_index, "file", observation.identifier))
+            if known and known.value == MISSING_VALUE:
+                self.retract_file(replace(observation, stage_index=stage_index))
+
     async def record_write(self, path: str) -> None:
         path_id = compute_path_id(os.path.normpath(path))
         self.written_files.add_file((path_id,))  # Without the gate, reads do not wait.
@@ -229,6 +241,11 @@ class RunObserver:
 
     def get_known(self, key: ObservationKey) -> Observation | None:
         return self._known.get(key)
+
+    def find_pending(self, key: ObservationKey) -> Observation | None:
+        """Return the observation of `key` for whose acceptance an executor waits."""
+        pending = (item for items in self._pending.values() for item in items)
+        return next((item for item in pending if item.key == key), None)
 
     def has_changed(self, key: ObservationKey, value: str) -> bool:
         """Return whether `key` is known, and neither the job nor any table has `value` for it."""
@@ -359,6 +376,8 @@ class RunObserver:
             if previous := self._known.get(observation.key):
                 self._file_counts[get_file_quota(previous)] -= 1
             self._file_counts[get_file_quota(observation)] += 1
+            if observation.value == MISSING_VALUE:
+                self._missing_stage_indexes.add(observation.stage_index)
             if observation.readers and (observation.is_own or not observation.is_unnamed):
                 self._input_files[observation.stage_index][observation.key] = observation.readers
             else:
