@@ -211,7 +211,7 @@ def test_repeated_header_in_another_spelling_is_no_input(tmp_path, header):
 
 
 def test_values_may_equal_column_names(tmp_path):
-    text = "id,language,type,text\na,id,text,halo\nid,en,word,x\n"
+    text = "id,language,type,text\na,id,text,halo\nid,1,2.5,\n"
 
     assert [row["id"] for row in read_rows(tmp_path, {"m.csv": text})] == ["a", "id"]
 
