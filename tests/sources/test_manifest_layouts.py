@@ -14,6 +14,7 @@ from headrace.sources.listing import list_files
 from headrace.sources.manifest import open_manifest
 from headrace.storage.backends.bucket import locate_object
 from headrace.storage.store import open_store
+from tests.support.expected_failures import build_xfail_param
 from tests.support.http_server import LoopbackServer
 from tests.support.manifests import read_unique_rows
 
@@ -225,3 +226,62 @@ def test_joined_files_may_each_have_a_byte_order_mark(tmp_path, name, line):
     rows = read_unique_rows(ManifestSource([str(tmp_path / name)]), tmp_path)
 
     assert [row["uri"] for row in rows] == ["/clips/0", "/clips/1"]
+
+
+@pytest.mark.parametrize(
+    "comments",
+    [
+        "# Exported 2027-01-10, by Anna\n",
+        "# Created on Sunday\n# id_count=1, label_count=1\n",
+        '"# Exported",today\n',
+        "## Source, /data/clips\n#\n" * 8,
+    ],
+)
+@pytest.mark.parametrize("id_column", ["id", "# YTID"])
+def test_comments_above_a_header_are_skipped(tmp_path, comments, id_column):
+    (tmp_path / "m.csv").write_text(f"{comments}{id_column}, uri\n#1, /a\n")
+
+    rows = read_unique_rows(ManifestSource([f"{tmp_path}/m.csv"], id_column), tmp_path)
+
+    assert [(row["input_id"], row["uri"]) for row in rows] == [("#1", "/a")]
+
+
+@pytest.mark.parametrize(
+    "first_file",
+    [
+        "#1,a\n",
+        "1,a\n# Second week\n",
+        "clip,\n" * 6,
+        "a.mp4\n\n" * 6,
+        "key;url\n" + "1;a.mp4\n" * 5,
+        "/data/a.mp4\n",
+        "key;url\n1;s3://clips/a.mp4\n\n",
+        build_xfail_param("a.mp4\n", reason="it looks like a title", raises=pytest.fail.Exception),
+    ],
+)
+def test_file_without_the_key_columns_is_not_skipped_as_titles(tmp_path, first_file):
+    with pytest.raises(ManifestError, match=r"is a header, but row \d above it"):
+        read_rows(tmp_path, {"m.csv": first_file + "id,uri\nz,z.mp4\n"})
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "id,url,h,w",
+        "key,URI,h,w",
+        "id,path,,",
+        build_xfail_param("url,id,h,w", reason="it looks like a row", raises=pytest.fail.Exception),
+    ],
+)
+def test_repeated_header_with_renamed_columns_is_refused(tmp_path, header):
+    with pytest.raises(ManifestError, match="row 3 is a header with other columns"):
+        read_rows(tmp_path, {"m.csv": f"id,uri,width,height\na,a,4,3\n{header}\nb,b,3,4\n"})
+
+
+@pytest.mark.parametrize("delimiter", ",\t")
+def test_byte_order_mark_is_removed_only_at_the_start_of_a_row(tmp_path, delimiter):
+    text = 'id,text\na,"one\n\ufefftwo"\n\ufeff"id",text\nb,x\n'.replace(",", delimiter)
+
+    rows = read_rows(tmp_path, {"m.csv": text})
+
+    assert rows == [{"id": "a", "text": "one\n\ufefftwo"}, {"id": "b", "text": "x"}]

@@ -7,6 +7,7 @@ from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 from pyroaring import BitMap
@@ -142,3 +143,47 @@ def test_keys_of_two_types_match_only_if_their_values_are_equal(tmp_path, first,
         pq.write_table(table, directory / f"{name}.parquet")
 
     assert find_losers(directory) == [2]
+
+
+@pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet"])
+@pytest.mark.parametrize(
+    "keys",
+    [
+        pa.array([Decimal("1.50"), Decimal("2.00"), Decimal("20.00")]),
+        pa.array([Decimal(0), Decimal("1e-7"), Decimal("1.234567890123456789012e-7")]),
+        pa.array([1e-7, 1e23, 2.0**60]),
+        pa.array([0, 120_000, 123_456], pa.timestamp("us")),
+        pa.array([0, 120, 253_402_000_000_000], pa.timestamp("ms", "Europe/Berlin")),
+        pa.array([0, 10, 1], pa.timestamp("ns", "UTC")),
+        pa.array([0, 10_000, 120], pa.time32("ms")),
+        pa.array([0, 1, -10], pa.duration("ms")),
+    ],
+    ids=lambda keys: str(keys.type),
+)
+def test_typed_key_equals_its_text_in_another_file(tmp_path, keys, suffix):
+    write_keys(tmp_path, key=keys)
+    texts = pa.table({"id": list("abcd"), "key": [*keys.cast(pa.string()).to_pylist(), "other"]})
+    pyarrow.csv.write_csv(texts, tmp_path / "texts.csv")
+    pq.write_table(texts, tmp_path / "texts.parquet")
+    (tmp_path / "texts.jsonl").write_text("\n".join(map(json.dumps, texts.to_pylist())))
+
+    assert find_losers(tmp_path / f"{{inputs.parquet,texts.{suffix}}}") == [3, 4, 5]
+
+
+def test_text_is_parsed_only_if_another_file_has_numbers(tmp_path):
+    (tmp_path / "a.csv").write_text("id,key\nb,1e-07\nc,1.1\nd,1.10\n")
+    (tmp_path / "b.jsonl").write_text('{"id": "a", "key": 1e-7}\n{"id": "e", "key": "\\u00e9"}')
+
+    assert find_losers(tmp_path / "a.csv") == []
+    assert find_losers(tmp_path / "{a.csv,b.jsonl}") == [0, 2]
+
+
+def test_text_beside_durations_of_two_units_is_refused(tmp_path):
+    (directory := tmp_path / "parts").mkdir()
+    (directory / "a.csv").write_text("id,key\na,1\n")
+    for unit in ["ms", "us"]:
+        table = pa.table({"id": [unit], "key": pa.array([1], pa.duration(unit))})
+        pq.write_table(table, directory / f"{unit}.parquet")
+
+    with pytest.raises(ManifestError, match="unique_by='key' has no unit here"):
+        find_losers(directory / "*.{csv,parquet}")

@@ -24,6 +24,11 @@ BATCH_CHARACTER_COUNT = 8 * MIB
 MAX_LINE_LENGTH = 16 * MIB
 # More lines with several values, directly above the header, may be a table of another file.
 _MAX_ADJACENT_TITLE_COUNT = 2
+# So may more lines of any width, anywhere above it. Comments do not count.
+_MAX_TITLE_COUNT = 5
+# "#12" may be an id.
+_COMMENT_PATTERN = re.compile(r'[\ufeff"\s]*#[#\s]')
+_URI_PATTERN = re.compile(r"(\w+:/|\.{0,2})/\S+")
 
 # The limit is global. Its default of 128 KiB is less than a transcript.
 csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_LENGTH))
@@ -49,6 +54,11 @@ class Header(NamedTuple):
     cell_count: int
 
 
+def remove_byte_order_mark(line: str) -> str:
+    """Return the first `line` of a row without the mark that each of joined files may have."""
+    return line.lstrip("\ufeff")
+
+
 def find_header(lines: list[str], source: ManifestSource) -> Header:
     """Return the row of `lines` that names the id and URI columns, or raise ValueError."""
     rows = [
@@ -59,21 +69,33 @@ def find_header(lines: list[str], source: ManifestSource) -> Header:
     ]
     header = _select_header(rows, source)
     rows_above = [row for row in rows if row.line_index < header.line_index and row.names]
-    if row := _find_data_row(rows_above, header, _list_key_names(header, source)):
+    comment_indexes = {index for index, line in enumerate(lines) if _COMMENT_PATTERN.match(line)}
+    if row := _find_data_row(rows_above, comment_indexes, header, source):
         raise AmbiguousHeaderError(
             f"row {header.line_index + 1} is a header, but row {row.line_index + 1} above it may "
-            "belong to a table. Remove the rows above the header if they are titles, and pass "
-            "files with different columns as separate manifests"
+            "belong to a table. Remove the rows above the header if they are titles, or start "
+            "them with '# ', and pass files with different columns as separate manifests"
         )
     return header
 
 
-def _find_data_row(rows_above: list[Header], header: Header, key_names: list[str]) -> Header | None:
+def _find_data_row(
+    rows_above: list[Header], comment_indexes: set[int], header: Header, source: ManifestSource
+) -> Header | None:
     """Return one of the nonempty `rows_above` that cannot be skipped as a title."""
+    key_names = _list_key_names(header, source)
+    titles = [row for row in rows_above if row.line_index not in comment_indexes]
+    rows_by_index = {row.line_index: row for row in titles if row.delimiter == header.delimiter}
+    if len(rows_by_index) > _MAX_TITLE_COUNT:
+        return titles[0]
+    if find_key_columns(header.names, source).uri:
+        for row in titles:
+            if any(map(_URI_PATTERN.fullmatch, row.names)):
+                return row
     for row in rows_above:
         has_key_name = not set(key_names).isdisjoint(map(normalize_name, row.names))
         if has_key_name and (row.delimiter == header.delimiter or len(row.names) > 1):
-            for later_row in rows_above:
+            for later_row in titles:
                 if (
                     later_row.delimiter == row.delimiter
                     and later_row.line_index >= row.line_index + row.line_count
@@ -81,9 +103,10 @@ def _find_data_row(rows_above: list[Header], header: Header, key_names: list[str
                 ):
                     return later_row
     # An empty row separates a table from the titles above it, whatever their width.
-    rows_by_index = {row.line_index: row for row in rows_above if row.delimiter == header.delimiter}
-    name_count, index, multi_value_count = _count_values(header), header.line_index, 0
-    while row_above := rows_by_index.get(index := index - 1):
+    name_count, multi_value_count = _count_values(header), 0
+    for index in sorted(set(range(header.line_index)) - comment_indexes, reverse=True):
+        if not (row_above := rows_by_index.get(index)):
+            break
         value_count = _count_values(row_above)
         multi_value_count += value_count >= min(name_count, 2)
         if value_count >= name_count > 1 or multi_value_count > _MAX_ADJACENT_TITLE_COUNT:
@@ -155,16 +178,21 @@ def _parse_candidate(lines: list[str], line_index: int, delimiter: str) -> Heade
         if not (delimiter == "\t" and _has_swallowed_row(cells, 2)):
             return Header(line_index, rows.line_count, delimiter, _trim_cells(cells), len(cells))
     with suppress(csv.Error):
-        cells = next(csv.reader([lines[line_index]], delimiter=delimiter, skipinitialspace=True))
+        line = remove_byte_order_mark(lines[line_index])
+        cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
         return Header(line_index, 1, delimiter, _trim_cells(cells), len(cells))
     return None
 
 
 class _PaddingRemover:
-    """Removes the spaces after closing quotes. The caller clears `is_within_row` after each row."""
+    """Removes a byte-order mark before a row and, with `is_padded`, spaces after closing quotes.
 
-    def __init__(self, delimiter: str) -> None:
+    The caller clears `is_within_row` after each row.
+    """
+
+    def __init__(self, delimiter: str, *, is_padded: bool) -> None:
         self.is_within_row = False
+        self._is_padded = is_padded
         self._field_pattern = re.compile(
             rf' *+("(?:[^"]++|"")*+"?)(?: ++(?=[{delimiter}\r\n]|\Z))?|([^{delimiter}]++)'
         )
@@ -172,7 +200,9 @@ class _PaddingRemover:
     def remove_padding(self, line: str) -> str:
         # Only a quoted value continues on another line.
         is_quoted, self.is_within_row = self.is_within_row, True
-        if '" ' not in line:
+        if not is_quoted and "\ufeff" in line:
+            line = remove_byte_order_mark(line)
+        if not self._is_padded or '" ' not in line:
             return line
         # The letter keeps the added quote from pairing with one at the start of the line.
         prefix = '"x' if is_quoted else ""
@@ -186,10 +216,10 @@ class _RowReader:
         self, lines: Iterator[str], delimiter: str, quoting: Any, *, is_padded: bool
     ) -> None:
         # With a method of this class, `_reader` would form a cycle that retains its buffers.
-        self._remover = _PaddingRemover(delimiter)
+        self._remover = _PaddingRemover(delimiter, is_padded=is_padded)
         # Without `strict`, an unclosed quote silently swallows the rows after it.
         self._reader = csv.reader(
-            map(self._remover.remove_padding, lines) if is_padded else lines,
+            map(self._remover.remove_padding, lines),
             delimiter=delimiter,
             quoting=quoting,
             skipinitialspace=True,
@@ -225,7 +255,8 @@ def parse_delimited(
         is_padded=not is_quoting_optional,
     )
     first_row_number, key_names = header.line_index + 2, _list_key_names(header, source)
-    key_pattern = "^" + r"[\s_-]+".join(map(re.escape, key_names[0].split("_"))) + "$"
+    name_patterns = (r"[\s_-]+".join(map(re.escape, name.split("_"))) for name in key_names)
+    key_pattern = f"^(?:{'|'.join(name_patterns)})$"
     for rows in group_rows(_read_rows(reader, header, has_quoting and is_quoting_optional)):
         cells = pc.utf8_trim_whitespace(pa.array(list(chain.from_iterable(rows)), pa.string()))
         cell_indices = np.arange(len(cells)).reshape(len(rows), -1)
@@ -281,18 +312,31 @@ def _read_rows(
 def _is_repeated_header(
     cells: list[str], row_number: int, header: Header, key_names: list[str]
 ) -> bool:
-    """Raise ValueError for a header with other columns. A single name may as well be a value."""
+    """Raise ValueError for what may be a header with other columns.
+
+    A single name is a value if it is in another column, as the language code "id" is, or if the
+    row has no other word.
+    """
     expected_names, names = (list(map(normalize_name, row)) for row in (header.names, cells))
     all_names = set(filter(None, expected_names))
-    if len(common_names := all_names.intersection(names)) < 2:
-        return False
+    common_names = all_names.intersection(names)
     if names == expected_names:
-        return True
-    has_name_as_key = names[expected_names.index(key_names[0])] in all_names
-    if has_name_as_key or 2 * len(common_names) > len(all_names) or common_names == set(key_names):
+        return len(common_names) > 1
+    if len(common_names) > 1:
+        is_header = (
+            any(names[expected_names.index(name)] in all_names for name in key_names)
+            or 2 * len(common_names) > len(all_names)
+            or common_names == set(key_names)
+        )
+    else:
+        is_header = any(names[expected_names.index(name)] == name for name in key_names) and (
+            sum(any(map(str.isalpha, name)) for name in names) > 1
+        )
+    if is_header:
         raise ValueError(
             f"row {row_number} is a header with other columns or another order than row "
-            f"{header.line_index + 1}; pass files with different columns as separate manifests"
+            f"{header.line_index + 1}; pass files with different columns as separate manifests. "
+            "If the row is an input, save the file as Parquet or JSON Lines"
         )
     return False
 

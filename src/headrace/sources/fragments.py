@@ -102,6 +102,8 @@ class Fragment:
         columns: The columns or JSON keys that blocks have. None if they have all.
         hidden_columns: Those of `columns` that neither a row nor its default version includes.
         unique_columns: The columns of `unique_by`.
+        unique_types: The type of each of `unique_columns`. It is null for a partition column,
+            and for a JSON key without floats.
         is_json: The file has `JSON_COLUMN`. Only a fragment with a selection sets this.
     """
 
@@ -119,6 +121,7 @@ class Fragment:
     columns: list[str] | None = None
     hidden_columns: list[str] = field(default_factory=list)
     unique_columns: list[str] = field(default_factory=list)
+    unique_types: list[pa.DataType] = field(default_factory=list)
     is_json: bool = False
 
     @property

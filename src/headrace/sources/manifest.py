@@ -258,6 +258,11 @@ class Manifest:
         # Decoding releases the GIL, so it overlaps with the caller's work on the previous block.
         return prefetch_items(self._open_cursor(start, _list_key_columns if keys_only else None))
 
+    def list_unique_types(self) -> list[set[pa.DataType]]:
+        """Return, for each column of `unique_by`, its types in all fragments."""
+        types = filter(None, (fragment.unique_types for fragment in self._fragments))
+        return list(map(set, zip(*types, strict=True)))
+
     def iterate_unique_blocks(self) -> Cursor:
         """Like `iterate_blocks`, for blocks with only the ids and the columns of `unique_by`."""
 

@@ -39,10 +39,16 @@ def apply_selection(fragment: Fragment, selection: Selection) -> Fragment:
     with translate_errors(fragment.name):
         stored_schema = read_footer(fragment.file)[0]
         is_json = JSON_COLUMN in stored_schema.names
-        names = _list_json_keys(fragment) if is_json else stored_schema.names
-        names = list(dict.fromkeys([*names, *fragment.partition]))
+        schema = _read_json_schema(fragment) if is_json else stored_schema
+        types = dict(zip(schema.names, schema.types, strict=True))
+        names = list(dict.fromkeys([*types, *fragment.partition]))
         unique_columns = [find_column(names, "unique_by", name) for name in selection.unique_by]
-        selected_fragment = replace(fragment, unique_columns=unique_columns, is_json=is_json)
+        selected_fragment = replace(
+            fragment,
+            unique_columns=unique_columns,
+            unique_types=[types.get(name, pa.null()) for name in unique_columns],
+            is_json=is_json,
+        )
         if selection.columns is not None:
             selected_fragment = _select_columns(selected_fragment, names, selection.columns)
         if selection.filter is not None:
@@ -51,12 +57,15 @@ def apply_selection(fragment: Fragment, selection: Selection) -> Fragment:
     return selected_fragment
 
 
-def _list_json_keys(fragment: Fragment) -> list[str]:
+def _read_json_schema(fragment: Fragment) -> pa.Schema:
+    """Return the keys of all rows, with the type float64 if a value is a float, or else null."""
     keys: dict[str, Any] = {}
+    float_keys: set[str] = set()
     for batch in fragment.iterate_batches(fragment.row_groups, [JSON_COLUMN]):
         for row in Block(fragment, batch).decode_json_objects():
             keys |= row
-    return list(keys)
+            float_keys.update([key for key, value in row.items() if type(value) is float])
+    return pa.schema({key: pa.float64() if key in float_keys else pa.null() for key in keys})
 
 
 def _select_columns(

@@ -28,6 +28,7 @@ from headrace.sources.delimited import (
     find_header,
     group_rows,
     parse_delimited,
+    remove_byte_order_mark,
 )
 from headrace.sources.versions import is_http, remove_query
 
@@ -96,14 +97,13 @@ def _iterate_lines(file: BinaryIO, uri: str) -> Iterator[str]:
             while line := text.readline(MAX_LINE_LENGTH):
                 if len(line) == MAX_LINE_LENGTH:
                     raise ValueError(f"a line reaches the limit of {MAX_LINE_LENGTH} characters")
-                # Files that were joined with `cat` may each start with a byte-order mark.
-                yield line.lstrip("\ufeff")
+                yield line
         except UnicodeDecodeError:
             raise ValueError('the text is not UTF-8; save it as UTF-8 ("CSV UTF-8")') from None
 
 
 def _detect_format(head: list[str], source: ManifestSource) -> str:
-    if "".join(head).lstrip().startswith('{"'):
+    if "".join(map(remove_byte_order_mark, head)).lstrip().startswith('{"'):
         return "JSON Lines"
     try:
         find_header(head, source)
@@ -116,8 +116,8 @@ def _detect_format(head: list[str], source: ManifestSource) -> str:
 
 
 def _number_lines(lines: Iterator[str], row_numbers: BitMap) -> Iterator[tuple[int, str]]:
-    for row_number, line in enumerate(map(str.strip, lines), start=1):
-        if line:
+    for row_number, line in enumerate(map(remove_byte_order_mark, lines), start=1):
+        if line := line.strip():
             row_numbers.add(row_number)
             yield row_number, line
 

@@ -5,7 +5,7 @@ Keys are compared by 128 bits of hashes, as ids are in a table's index.
 
 import threading
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from decimal import Decimal
@@ -35,6 +35,9 @@ from headrace.table.reading.manifest_progress import read_progress
 
 _THREAD_COUNT = 3
 _NANOSECOND_ZEROS = {"s": "0" * 9, "ms": "0" * 6, "us": "0" * 3, "ns": ""}
+_TEXT_TYPES = (pa.string(), pa.large_string(), pa.string_view())
+_TIME_PATTERN = r"\d\d:\d\d:\d\d"
+_DATE_PATTERN = r"\d{4}-\d\d-\d\d"
 _SCHEMA = pa.schema(
     {
         "key": pa.uint64(),
@@ -98,8 +101,9 @@ def _find_losers(manifest: Manifest, progress: Progress, scratch_directory: Path
         _Rank.OUTPUT: progress.outputs,
         _Rank.REPEATED: progress.duplicates,
     }
+    key_types = [set(map(_get_value_type, types)) for types in manifest.list_unique_types()]
     batches = (
-        _build_rows(start, block, ranked_positions)
+        _build_rows(start, block, ranked_positions, key_types)
         for start, block in manifest.iterate_unique_blocks()
     )
     is_loser = np.zeros(manifest.input_count, bool)
@@ -120,7 +124,16 @@ def _find_losers(manifest: Manifest, progress: Progress, scratch_directory: Path
     return losers - progress.outputs
 
 
-def _build_rows(start: int, block: Block, ranked_positions: dict[_Rank, BitMap]) -> pa.RecordBatch:
+def _get_value_type(data_type: pa.DataType) -> pa.DataType:
+    return data_type.value_type if pa.types.is_dictionary(data_type) else data_type
+
+
+def _build_rows(
+    start: int,
+    block: Block,
+    ranked_positions: dict[_Rank, BitMap],
+    key_types: list[set[pa.DataType]],
+) -> pa.RecordBatch:
     """Return a row of `_SCHEMA` for each input of `block` whose key has no null."""
     ranks = np.full(len(block), _Rank.PENDING, np.int8)
     block_positions = BitMap(range(start, start + len(block)))
@@ -130,7 +143,10 @@ def _build_rows(start: int, block: Block, ranked_positions: dict[_Rank, BitMap])
     keys: dict[str, Digests] = {}
     checks: dict[str, Digests] = {}
     with translate_errors(block.fragment.name):
-        for index, column in enumerate(map(_encode_keys, names, block.read_columns(names))):
+        for index, values in enumerate(block.read_columns(names)):
+            column = _encode_keys(names[index], values)
+            if isinstance(values, list) or _get_value_type(values.type) in _TEXT_TYPES:
+                column = _normalize_text_keys(names[index], column, key_types[index])
             if column.null_count:
                 is_included &= column.is_valid().to_numpy(zero_copy_only=False)
             keys[str(index)], checks[str(index)] = hash_ids(column.fill_null(b""))
@@ -158,8 +174,7 @@ def _encode_keys(name: str, values: pa.Array | list[Any]) -> pa.Array:
     elif pa.types.is_decimal(values.type):
         values = _remove_trailing_zeros(_expand_exponents(values))
     elif pa.types.is_duration(values.type):
-        nanoseconds = rf"\1{_NANOSECOND_ZEROS[values.type.unit]}"
-        values = pc.replace_substring_regex(values.cast(pa.string()), "^(-?[1-9].*)", nanoseconds)
+        values = _convert_to_nanoseconds(values.cast(pa.string()), values.type.unit)
     elif pa.types.is_timestamp(values.type) or pa.types.is_time(values.type):
         if pa.types.is_timestamp(values.type) and values.type.tz:
             values = values.cast(pa.timestamp(values.type.unit, "UTC"))
@@ -170,6 +185,59 @@ def _encode_keys(name: str, values: pa.Array | list[Any]) -> pa.Array:
         pa.binary_view(),
     )
     return (values if is_binary else values.cast(pa.large_string())).cast(pa.large_binary())
+
+
+def _normalize_text_keys(name: str, keys: pa.Array, types: set[pa.DataType]) -> pa.Array:
+    """Give the text of a value of one of `types` the encoding of that value.
+
+    `types` are those of the column in the whole manifest. If all are text, "1.10" is not "1.1".
+    """
+
+    def replace_matches(pattern: str, convert: Callable[[pa.Array], pa.Array]) -> pa.Array:
+        is_match = pc.match_substring_regex(keys, f"^{pattern}$").fill_null(False)
+        values = convert(keys.filter(is_match).cast(pa.string()))
+        return pc.replace_with_mask(keys, is_match, _encode_keys(name, values))
+
+    has_floats = any(map(pa.types.is_floating, types))
+    if has_floats or any(map(pa.types.is_decimal, types)):
+        keys = replace_matches(
+            r"-?\d(\.\d+)?[eE][+-]?[0-2]?\d?\d",
+            (lambda texts: texts.cast(pa.float64())) if has_floats else _expand_decimal_texts,
+        )
+        keys = replace_matches(r"-?\d+\.\d*0", _remove_trailing_zeros)
+    if any(map(pa.types.is_timestamp, types)):
+        keys = replace_matches(
+            rf"{_DATE_PATTERN}[ T]{_TIME_PATTERN}(\.\d+)?[+-]\d\d(:?\d\d)?", _convert_to_utc
+        )
+        keys = replace_matches(
+            rf"{_DATE_PATTERN}[ T]{_TIME_PATTERN}(\.\d+)?Z?",
+            lambda texts: _remove_trailing_zeros(pc.replace_substring(texts, "T", " ")),
+        )
+    if any(map(pa.types.is_time, types)):
+        keys = replace_matches(rf"{_TIME_PATTERN}\.\d+", _remove_trailing_zeros)
+    if units := sorted(item.unit for item in types if pa.types.is_duration(item)):
+        if len(units) > 1:
+            raise ValueError(
+                f"unique_by={name!r} has no unit here, and the units {units} in other files; "
+                "store it with one type"
+            )
+        keys = replace_matches(r"-?\d+", partial(_convert_to_nanoseconds, unit=units[0]))
+    return keys
+
+
+def _expand_decimal_texts(texts: pa.Array) -> pa.Array:
+    return pa.array([format(Decimal(text), "f") for text in texts.to_pylist()], pa.string())
+
+
+def _convert_to_utc(texts: pa.Array) -> pa.Array:
+    """The fractions stay text, because no unit has both the range and the precision of all."""
+    seconds = pc.replace_substring_regex(texts, r"\.\d+", "").cast(pa.timestamp("s", "UTC"))
+    fractions = pc.replace_substring_regex(texts, r"^[^.]*(\.\d+)?.*$", r"\1Z")
+    return pc.binary_join_element_wise(pc.utf8_rtrim(seconds.cast(pa.string()), "Z"), fractions, "")
+
+
+def _convert_to_nanoseconds(texts: pa.Array, unit: str) -> pa.Array:
+    return pc.replace_substring_regex(texts, "^(-?[1-9].*)", rf"\1{_NANOSECOND_ZEROS[unit]}")
 
 
 def _format_floats(values: pa.Array) -> pa.Array:
