@@ -199,6 +199,7 @@ print({prefix}REPORT_PATH)
 
 class Net:
     def forward(self):
+        print("forward")
         return 100 * {prefix}SCALE * len({prefix}RUN_ID)
 
 @application.add_command

@@ -5,6 +5,7 @@ registry. Each digest covers the syntax of a definition and of all local code th
 """
 
 import ast
+import builtins
 import functools
 import hashlib
 import sys
@@ -83,6 +84,8 @@ class _ModuleIndex:
     def select_statements(self, path: str) -> list[ast.stmt]:
         """Return those that can affect `path`. Each attribute of an import has its own."""
         name = path.partition(".")[0]
+        if name in vars(builtins) and name not in self.bound_names:
+            return []
         statements = self.statements.get(name, [])
         if name not in self.imports or path == name:
             return list(statements)
