@@ -34,5 +34,14 @@ Under a quota of 50 calls per 30 s, a first job of one input of 200 rows on two 
 **Limits.** With more than 7 workers in a stage, the voters are a sample. Outputs without rows are committed unchecked once most voters agree that an input has none.
 A part's file does not name its workers. If a differing worker and the coordinator both die between its first part and its check, the next coordinator uses that part.
 
+A second independent test of the cluster found four ways in which a differing worker is the only voter. All rows of its table were then wrong. Each has an `xfail` test.
+
+| The other workers | Cause |
+|---|---|
+| Have no share of `max_concurrency` | Only holders vote, and shares do not rotate for an election. With two shares, a tie fails the job although four of five workers agree |
+| Reconnect to a new coordinator 2 s later | The first worker to reconnect counts as alone |
+| Fail for 15 s, load a model for 120 s, or are lost | They are not counted, so one ballot is a majority. Its worker counts as matched |
+| Serve other jobs | A job borrows a voter only after a tie |
+
 **Test.** `tests/coordinator/test_first_commit.py`, `test_worker_that_is_faulty_before_the_first_commit_commits_no_row` in `tests/simulation/test_faulty_worker.py`,
 and `test_worker_that_differs_before_the_first_commit_is_excluded` in `tests/faults/test_worker_check.py`.

@@ -278,6 +278,67 @@ def test_new_coordinator_holds_the_same_bundles():
     assert cluster.table.outputs == reports["a"].bundle.positions
 
 
+@pytest.mark.xfail(strict=True, reason="a worker without a share does not vote")
+@pytest.mark.parametrize("limit", [1, 2])
+def test_workers_without_a_share_outvote_a_differing_holder(limit):
+    stages = [replace(item, max_concurrency=limit) if item.resources else item for item in STAGES]
+    cluster = Cluster().start_first_job(["x", "a", "b", "c", "d"], stages=stages)
+
+    cluster.finish_inputs("x")
+    cluster.run_workers(60)
+
+    assert (len(cluster.table.outputs), cluster.get_status().state) == (0, "running")
+
+
+@pytest.mark.xfail(strict=True, reason="the first worker that reconnects counts as alone")
+def test_new_coordinator_holds_bundles_until_the_other_workers_reconnect():
+    cluster = Cluster().start_first_job(["x", "a", "b"])
+    report = cluster.finish_input("x", row=WRONG_ROW)
+
+    cluster.restart_coordinator()
+    cluster.reconnect_worker("x")
+    cluster.send_message("x", report)
+    cluster.run_workers(5)
+    for worker_id in "ab":
+        cluster.reconnect_worker(worker_id)
+    cluster.run_workers(15)
+
+    assert (len(cluster.table.outputs), cluster.list_excluded_ids()) == (0, ["x"])
+
+
+@pytest.mark.xfail(strict=True, reason="a voter that fails, is late or is lost is not counted")
+@pytest.mark.parametrize(("fault", "duration_s"), [("outage", 25), ("load", 135), ("loss", 9)])
+def test_differing_worker_is_no_majority_while_the_others_are_unavailable(fault, duration_s):
+    cluster = Cluster().start_first_job(["x", "a", "b"])
+    cluster.finish_inputs("x")
+
+    if fault == "outage":
+        cluster.compute_row = lambda request, _: (
+            WRONG_ROW if request.options.hosts[0].worker_id == "x" else OUTAGE
+        )
+    elif fault == "load":
+        cluster.hanging_ids.update("ab")
+    else:
+        for worker_id in "ab":
+            cluster.disconnect_worker(worker_id)
+    cluster.run_workers(duration_s)
+
+    assert not cluster.table.outputs
+
+
+@pytest.mark.xfail(strict=True, reason="a job borrows a voter only after a tie")
+def test_only_worker_of_a_job_is_compared_with_those_of_another_job():
+    cluster = Cluster().start_first_job(["x"])
+    cluster.input_count = 1
+    cluster.submit_job("other", table_uri="/other", priority=1)
+    for worker_id in "ab":
+        cluster.connect_worker(worker_id)
+
+    cluster.finish_inputs("x")
+
+    assert not cluster.table.outputs
+
+
 def test_worker_that_never_answers_delays_the_commit_only_until_a_timeout():
     cluster = Cluster().start_first_job(["a", "b"])
     positions = cluster.finish_inputs("ab")
