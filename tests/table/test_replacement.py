@@ -140,15 +140,16 @@ def test_return_to_the_earlier_pipeline_reprocesses_only_what_was_replaced(tmp_p
     assert_current(tmp_path, VERSIONS)
 
 
-def test_return_to_a_kept_pipeline_skips_the_outcomes_of_all_its_revisions(tmp_path):
+def test_return_to_a_kept_pipeline_skips_only_its_own_outcomes(tmp_path):
     run_job(tmp_path, VERSIONS)
     run_job(tmp_path, VERSIONS, model=4, on_change="reprocess", limit=4)
     run_job(tmp_path, VERSIONS, model=0, on_change="keep", limit=0)
     run_job(tmp_path, VERSIONS, model=8, on_change="reprocess", limit=1)
 
-    assert run_job(tmp_path, VERSIONS, on_change="reprocess").changed_count == 1
+    assert run_job(tmp_path, VERSIONS, on_change="reprocess").changed_count == 4
 
     assert verify_table(tmp_path).outdated_count == 0
+    assert_current(tmp_path, VERSIONS)
 
 
 @pytest.mark.parametrize("commit_count", [0, 1])
