@@ -16,8 +16,8 @@ import headrace as hr
 from headrace.client.split import PARENT_MEMORY_BYTES
 from headrace.protocol.transport.address import parse_address
 from headrace.units import GIB
-from tests.support.memory_sampler import read_resident_bytes
 from tests.support.expected_failures import build_xfail_param
+from tests.support.memory_sampler import read_resident_bytes
 from tests.support.node_processes import TIMEOUT_S, wait_until
 
 SPLIT_OPTIONS = ("--split=2", "--cpus=2", "--memory=2GiB")
