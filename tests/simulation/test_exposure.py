@@ -11,6 +11,7 @@ from simulation.churn.scenario import ChurnScenario, ChurnWorkload
 from simulation.clock import Clock
 from simulation.cluster import Cluster
 from simulation.scenario import InputProfile
+from tests.support.expected_failures import build_xfail_param
 
 pytestmark = pytest.mark.slow
 
@@ -72,9 +73,19 @@ def test_last_long_input_feeds_the_models_of_all_workers():
     assert cluster.clock.now_s < 5 + 1.2 * 240 / 4
 
 
-@pytest.mark.parametrize("may_copy", [False, True])
-@pytest.mark.usefixtures("matched_workers")
-def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input(monkeypatch, may_copy):
+@pytest.mark.parametrize(
+    ("may_copy", "are_matched"),
+    [
+        (False, True),
+        (True, True),
+        build_xfail_param(False, False, reason="the rows of a lost unmatched worker are discarded"),
+    ],
+)
+def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input(
+    request, monkeypatch, may_copy, are_matched
+):
+    if are_matched:
+        request.getfixturevalue("matched_workers")
     if not may_copy:
         monkeypatch.setattr(Speculator, "plan_copies", lambda *_: ([], set()))
     lines = []

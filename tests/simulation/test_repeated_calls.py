@@ -50,3 +50,9 @@ def test_inputs_that_need_several_windows_of_a_quota_finish(seed, window_s, inpu
     inputs = [InputProfile(row_count=row_count) for _ in range(input_count)]
 
     assert run_quota_job(seed, window_s, inputs) < 1.2
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="worker comparisons use the quota", raises=AssertionError, strict=True)
+def test_only_input_of_a_first_job_has_the_whole_quota():
+    assert run_quota_job(0, 30, [InputProfile(row_count=200)]) < 1.2
