@@ -8,10 +8,12 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from headrace.errors import TableError
 from headrace.table.commit.deletion import delete_inputs
 from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.maintenance.verification import verify_table
 from tests.support.expected_failures import build_xfail_param
+from tests.support.table_jobs import read_error_ids
 from tests.support.table_runs import (
     ERROR,
     TWO_ROWS,
@@ -107,3 +109,54 @@ def test_job_repeats_a_deletion_in_a_copy_whose_log_is_older(tmp_path, has_run_j
         run_job(backup, {"b": TWO_ROWS})
 
     assert "a" not in read_outcomes(backup)
+
+
+def copy_errors_early(table, backup, change_table):
+    """Copy `_errors` before `change_table` runs, and the rest after the next record's snapshot."""
+    run_job(table, {"a": ERROR, "b": ERROR, "c": TWO_ROWS})
+    shutil.copytree(table / "_errors", backup / "_errors")
+    change_table()
+    delete_inputs(table, ["c"])
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_errors"), dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("command", ["job", "deletion"])
+def test_deletion_is_repeated_in_a_copy_whose_error_table_is_older(tmp_path, command):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    copy_errors_early(table, backup, partial(delete_inputs, table, ["a"]))
+
+    with pytest.raises(TableError, match="still has 1 deleted inputs"):
+        vacuum_table(backup, retention_hours=0)
+    if command == "job":
+        run_job(backup, {"b": ERROR})
+    else:
+        delete_inputs(backup, ["unknown"])
+    vacuum_table(backup, retention_hours=0)
+
+    assert list(read_error_ids(backup)) == ["b"]
+    assert not verify_table(backup).violations
+
+
+@pytest.mark.parametrize(
+    "version", [ERROR, build_xfail_param(ERROR + 4, reason="an entry has no version")]
+)
+def test_job_replaces_an_outdated_entry_in_a_copy_whose_error_table_is_older(tmp_path, version):
+    table, backup, versions = tmp_path / "table", tmp_path / "backup", {"a": version, "b": ERROR}
+    copy_errors_early(table, backup, partial(run_job, table, versions))
+
+    run_job(backup, versions)
+
+    assert read_outcomes(backup) == read_outcomes(table)
+
+
+def test_input_has_one_entry_in_a_copy_whose_error_table_is_older(tmp_path):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, {"a": ERROR})
+    shutil.copytree(table / "_errors", backup / "_errors")
+    run_job(table, {"a": TWO_ROWS})
+    run_job(table, {"a": ERROR + 4})
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_errors"), dirs_exist_ok=True)
+
+    run_job(backup, {"a": TWO_ROWS})
+
+    assert not verify_table(backup).violations

@@ -140,8 +140,9 @@ class ErrorTable:
             for entry in change.errors:
                 row = {name: getattr(entry, name) for name in ERROR_COLUMN_TYPES}
                 backlog.rows[entry.input_id] = row
-        if not published_id:
-            # The transaction may have expired, in which case the table already has these entries.
+        if published_id < min(changes, default=0):
+            # The table already has entries of these inputs if its transaction has expired, or if
+            # it is a copy that lacks their removal.
             backlog.replaced_ids.update(backlog.rows)
         return backlog
 

@@ -67,6 +67,7 @@ from headrace.table.maintenance.rewrite_pools import RewriteCache, RewritePool, 
 from headrace.table.maintenance.upkeep import Upkeep
 from headrace.table.repair.missing_files import (
     MISSING_FILE_REMEDY,
+    list_deleted_error_ids,
     list_unapplied_deletions,
     try_remove_missing_files,
 )
@@ -191,6 +192,10 @@ class OwnedTable:
                     error_log.refresh()
             self._publish_errors()
             self.upkeep.update_lagging_index(self.chain)
+            error_ids = self.retry_on_missing_object(
+                partial(list_deleted_error_ids, self.store, self.chain, self.error_table)
+            )
+            self.unapplied_deletion_ids = sorted({*self.unapplied_deletion_ids, *error_ids})
             if not is_resuming:
                 self.retry_on_missing_object(self._reconcile_files)
             if self.chain.lost_record_id:

@@ -4,10 +4,12 @@
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import compress
 
 from msgspec import Struct
 
+from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import redact_input_id
 from headrace.table.commit.error_table import ErrorRow, ErrorTable
 from headrace.table.commit.record_chain import load_chain
@@ -15,7 +17,7 @@ from headrace.table.commit.records import RECORD_ID_TRANSACTION, Outcome, Totals
 from headrace.table.delta.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.table.reading.error_causes import merge_parts, split_message
-from headrace.table.repair.missing_files import list_unapplied_deletions
+from headrace.table.repair.missing_files import list_deleted_error_ids, list_unapplied_deletions
 
 MAX_EXAMPLE_COUNT = 5
 # Beyond this many causes, further messages are grouped by stage and error type alone.
@@ -62,7 +64,13 @@ class TableSnapshot:
         return self.chain.summary.table_totals
 
     def list_unapplied_deletions(self) -> list[str]:
-        """Return the deleted inputs that still have an outcome, in a copy whose log is older."""
+        """Return the deleted inputs that still have an outcome, in a copy with an older log."""
+        input_ids = set(self._list_later_deletions())
+        with suppress(ObjectNotFoundError):  # The callers report missing files themselves.
+            input_ids.update(list_deleted_error_ids(self.store, self.chain, self.error_table))
+        return sorted(input_ids)
+
+    def _list_later_deletions(self) -> list[str]:
         input_ids = list_unapplied_deletions(self.store, self.log, self.chain)
         if not input_ids:
             return []

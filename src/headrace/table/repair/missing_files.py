@@ -225,6 +225,19 @@ def list_unapplied_deletions(store: TableStore, log: DeltaLog, chain: RecordChai
     return select_deleted_ids(store, chain, sorted(input_ids)) if input_ids else []
 
 
+def list_deleted_error_ids(
+    store: TableStore, chain: RecordChain, error_table: ErrorTable
+) -> list[str]:
+    """Return the deleted inputs that have an entry, as in a copy whose error table is older."""
+    if error_table.record_id > chain.head_id:  # An entry may follow the deletion.
+        return []
+    if error_table.summarize_ids()[1] == chain.summary.error_digest:
+        return []
+    batches = error_table.iterate_ids(chain.changes)
+    input_ids = {input_id for batch in batches for input_id in batch if input_id}
+    return select_deleted_ids(store, chain, sorted(input_ids)) if input_ids else []
+
+
 def select_deleted_ids(store: TableStore, chain: RecordChain, input_ids: list[str]) -> list[str]:
     """Return those of the distinct `input_ids` whose last outcome in `chain` is a deletion."""
     from headrace.table.index.search import search_index
