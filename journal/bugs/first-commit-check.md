@@ -34,14 +34,17 @@ Under a quota of 50 calls per 30 s, a first job of one input of 200 rows on two 
 **Limits.** With more than 7 workers in a stage, the voters are a sample. Outputs without rows are committed unchecked once most voters agree that an input has none.
 A part's file does not name its workers. If a differing worker and the coordinator both die between its first part and its check, the next coordinator uses that part.
 
-A second independent test of the cluster found four ways in which a differing worker is the only voter. All rows of its table were then wrong. Each has an `xfail` test.
+A second independent test of the cluster found four ways in which a differing worker is the only voter. All rows of its table were then wrong. The second is fixed, and the others have `xfail` tests.
 
 | The other workers | Cause |
 |---|---|
 | Have no share of `max_concurrency` | Only holders vote, and shares do not rotate for an election. With two shares, a tie fails the job although four of five workers agree |
-| Reconnect to a new coordinator 2 s later | The first worker to reconnect counts as alone |
-| Fail for 15 s, load a model for 120 s, or are lost | They are not counted, so one ballot is a majority. Its worker counts as matched |
+| Reconnect to a new coordinator 2 s later | The first worker to reconnect counted as alone. Now no worker is alone, and no election advances, for up to 10 s while a worker of the saved history is absent. That history can lack the workers that joined in the last 5 s |
+| Fail for 15 s, load a model for 120 s, or are lost | They are not counted, so one ballot is a majority. Its worker now counts as unchecked, and the election records an event |
 | Serve other jobs | A job borrows a voter only after a tie |
+
+One attempt at the third failed: failing voters kept their votes for 120 s if they were most of a stage. The state machine's test passed, but on a cluster the failure policy
+excluded the failing workers, and all 3,000 rows were still wrong. Waiting for lost voters was not tried, because it delays each first job that loses one of two workers.
 
 **Test.** `tests/coordinator/test_first_commit.py`, `test_worker_that_is_faulty_before_the_first_commit_commits_no_row` in `tests/simulation/test_faulty_worker.py`,
 and `test_worker_that_differs_before_the_first_commit_is_excluded` in `tests/faults/test_worker_check.py`.

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.coordinator import commands, events
+from headrace.coordinator.scheduling.jobs import HISTORY_SAVE_INTERVAL_S
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.parts import PartId
@@ -48,6 +49,9 @@ class Cluster(ReplayCluster):
     def _execute_command(self, command):
         if isinstance(command, commands.DeleteParts):
             self.deleted_parts += command.parts
+        elif isinstance(command, commands.SaveHistory):
+            record = self.records[command.sequence_number]
+            self.records[command.sequence_number] = replace(record, history=command.history)
         return super()._execute_command(command)
 
 
@@ -290,9 +294,9 @@ def test_workers_without_a_share_outvote_a_differing_holder(limit):
     assert (len(cluster.table.outputs), cluster.get_status().state) == (0, "running")
 
 
-@pytest.mark.xfail(strict=True, reason="the first worker that reconnects counts as alone")
 def test_new_coordinator_holds_bundles_until_the_other_workers_reconnect():
     cluster = Cluster().start_first_job(["x", "a", "b"])
+    cluster.run_workers(HISTORY_SAVE_INTERVAL_S)
     report = cluster.finish_input("x", row=WRONG_ROW)
 
     cluster.restart_coordinator()
@@ -304,6 +308,32 @@ def test_new_coordinator_holds_bundles_until_the_other_workers_reconnect():
     cluster.run_workers(15)
 
     assert (len(cluster.table.outputs), cluster.list_excluded_ids()) == (0, ["x"])
+
+
+@pytest.mark.parametrize(("worker_ids", "duration_s"), [("a", 2), ("ab", 11)])
+def test_new_coordinator_waits_only_for_absent_workers_and_until_a_deadline(worker_ids, duration_s):
+    cluster = Cluster().start_first_job(worker_ids)
+    cluster.request_lease("a", 1)
+    cluster.run_workers(HISTORY_SAVE_INTERVAL_S)
+
+    cluster.restart_coordinator()
+    cluster.reconnect_worker("a")
+    cluster.finish_input("a")
+    cluster.run_workers(duration_s)
+
+    assert len(cluster.table.outputs) == 1
+
+
+def test_only_working_voter_commits_and_counts_as_unchecked():
+    cluster = Cluster().start_first_job(["a", "b", "c"])
+    cluster.finish_inputs("a")
+    cluster.compute_row = lambda request, _: (
+        STORED_ROW if request.options.hosts[0].worker_id == "a" else OUTAGE
+    )
+
+    cluster.run_workers(25)
+
+    assert (len(cluster.table.outputs), cluster.get_status().unchecked_worker_count) == (1, 1)
 
 
 @pytest.mark.xfail(strict=True, reason="a voter that fails, is late or is lost is not counted")

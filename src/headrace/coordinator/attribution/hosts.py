@@ -93,6 +93,9 @@ class StageHosts:
         """Note that an earlier coordinator's workers, whose budgets are unknown, may return."""
         self._reconnection_deadline_s = time_s + DISCONNECTION_TIMEOUT_S
 
+    def expects_reconnections(self, time_s: float) -> bool:
+        return time_s < self._reconnection_deadline_s
+
     def expect_return(self, spec: WorkerSpec, time_s: float) -> None:
         """Note that a worker is leaving the run, and may resume or be replaced."""
         self._departed.add_worker(spec, time_s)
@@ -103,7 +106,7 @@ class StageHosts:
 
     def get_expected_budget(self, stage_index: int, time_s: float) -> float:
         """Return the largest budget of the stage's workers that are expected back, or 0."""
-        if time_s < self._reconnection_deadline_s:
+        if self.expects_reconnections(time_s):
             return math.inf
         return self._departed.find_budget(self.membership.stages[stage_index], time_s)
 

@@ -5,7 +5,7 @@ and its `Admission.probation_id` follows its rows into each bundle and stored pa
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import islice
 from typing import Literal, NamedTuple
@@ -214,7 +214,7 @@ class Probation:
         """Return a result that decides about the workers. One without rows is only recorded."""
         if not self.is_undecided:
             self._election, self.missing_voter_counts = None, {}
-        if (election := self._election) is None:
+        if (election := self._election) is None or self._awaits_voters(self._indexes):
             return None
         result = election.advance(self._get_working_time)
         self._handle_tie(election.tie)
@@ -296,9 +296,18 @@ class Probation:
         for index in producer.stage_indexes:
             if any(key != worker_id for key in islice(self._list_eligible_ids(index), 2)):
                 return False
+        if self._awaits_voters(producer.stage_indexes):
+            return False
         return is_present or not any(
             other.spec.worker_id != worker_id and other.stage_indexes & producer.stage_indexes
             for other in self._producers.values()
+        )
+
+    def _awaits_voters(self, indexes: Iterable[int]) -> bool:
+        """Return whether an earlier coordinator's workers may yet rejoin one of these stages."""
+        stages, count_voters = self._membership.stages, self._electorate.count_outside_voters
+        return self._context.hosts.expects_reconnections(self._context.time_s) and any(
+            count_voters(stages[index]).unassigned_count for index in indexes
         )
 
     def _list_eligible_ids(self, index: int) -> Iterator[str]:

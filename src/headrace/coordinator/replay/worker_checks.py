@@ -327,8 +327,13 @@ class WorkerChecks:
         was_electing = probation.is_electing
         if result := probation.advance_election():
             self._start_probation_checks()
+            is_unchecked = all(route == result.routes[0] for route in result.routes)
+            if result.routes and is_unchecked:
+                worker_ids = ", ".join(dict.fromkeys(result.routes[0].values()))
+                text = f"the first rows of {worker_ids} are unchecked: no other worker matched them"
+                self._job.history.record_event("replay", text)
             for route in result.routes:
-                self._admit_route(route)
+                self._admit_route(route, is_unchecked=is_unchecked)
             for worker_id in [] if result.routes else list(probation.workers):
                 self._record_skipped_check(worker_id, "the workers could not repeat their inputs")
                 self._finish_check(self._candidates[worker_id], CheckResult(is_unchecked=True))
@@ -488,7 +493,7 @@ class WorkerChecks:
             reason = failure and f"stage {failure.stage!r} raised {failure.format_error()}"
             self._skip_check(candidate, reason or "the inputs gave no rows")
 
-    def _admit_route(self, route: Route) -> None:
+    def _admit_route(self, route: Route, *, is_unchecked: bool = False) -> None:
         """Admit each candidate on `route` for which it has all stages with a share."""
         for member in filter(None, map(self._candidates.get, dict.fromkeys(route.values()))):
             worker_id = member.spec.worker_id
@@ -497,7 +502,7 @@ class WorkerChecks:
             if not any(
                 limits.has_share(worker_id, i) or limits.awaits_share(worker_id, i) for i in indexes
             ):
-                self._finish_check(member, CheckResult(frozenset(indexes)))
+                self._finish_check(member, CheckResult(frozenset(indexes), is_unchecked))
 
     def _record_difference(self, candidate: _Candidate, verdict: Verdict) -> None:
         worker_id, time_s = candidate.spec.worker_id, self._context.time_s
