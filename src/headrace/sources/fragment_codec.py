@@ -18,13 +18,23 @@ class EncodedFragment(msgspec.Struct):
     keys: KeyColumns
     # An Arrow stream with one row, because the values of a Delta table can have any type.
     partition: bytes
+    # An Arrow schema with one field for each type.
+    unique_types: bytes
     has_row_numbers: bool
     has_url_ids: bool
     # The other fields of `Fragment`.
     fields: dict[str, Any]
 
 
-_CONVERTED_NAMES = {"file", "row_groups", "keys", "partition", "row_numbers", "url_ids"}
+_CONVERTED_NAMES = {
+    "file",
+    "row_groups",
+    "keys",
+    "partition",
+    "unique_types",
+    "row_numbers",
+    "url_ids",
+}
 
 
 def encode_fragment(fragment: Fragment) -> EncodedFragment:
@@ -38,6 +48,7 @@ def encode_fragment(fragment: Fragment) -> EncodedFragment:
             file.read(),
             fragment.keys,
             sink.getvalue().to_pybytes(),
+            pa.schema(("", item) for item in fragment.unique_types).serialize().to_pybytes(),
             has_row_numbers=fragment.row_numbers is not None,
             has_url_ids=fragment.url_ids is not None,
             fields={name: getattr(fragment, name) for name in names},
@@ -56,5 +67,6 @@ def decode_fragment(encoded: EncodedFragment, spool: Spool, url_ids: UrlIds) -> 
         partition={name: value for name, [value] in partition.items()},
         row_numbers=BitMap(range(1, row_count + 1)) if encoded.has_row_numbers else None,
         url_ids=url_ids if encoded.has_url_ids else None,
+        unique_types=pa.ipc.read_schema(pa.py_buffer(encoded.unique_types)).types,
         **encoded.fields,
     )
