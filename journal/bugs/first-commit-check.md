@@ -46,5 +46,8 @@ A second independent test of the cluster found four ways in which a differing wo
 One attempt at the third failed: failing voters kept their votes for 120 s if they were most of a stage. The state machine's test passed, but on a cluster the failure policy
 excluded the failing workers, and all 3,000 rows were still wrong. Waiting for lost voters was not tried, because it delays each first job that loses one of two workers.
 
+That test also failed jobs with a healthy majority under `--stages`: later rounds adopted the ballots that `prepare_checks` had built with the first round's routes.
+A new round now keeps its voters. Of 60 sets of worker ids, 19 failed the state machine's job before, and none does now.
+
 **Test.** `tests/coordinator/test_first_commit.py`, `test_worker_that_is_faulty_before_the_first_commit_commits_no_row` in `tests/simulation/test_faulty_worker.py`,
 and `test_worker_that_differs_before_the_first_commit_is_excluded` in `tests/faults/test_worker_check.py`.

@@ -143,6 +143,21 @@ def test_worker_that_only_runs_a_later_stage_is_outvoted():
     assert cluster.list_excluded_ids() == ["x"]
 
 
+def test_later_round_uses_other_helpers():
+    cluster = Cluster()
+    # With these ids, the routes of the first round have no majority.
+    for worker_id in ("x35", "a5", "b65"):
+        cluster.connect_worker(worker_id, resources={})
+    for worker_id in ("e5", "f155"):
+        cluster.connect_worker(worker_id, stage_names=["embed", "write"])
+    cluster.start_first_job([])
+
+    report = cluster.finish_input("a5", ["e5"])
+    cluster.run_workers(90)
+
+    assert cluster.table.outputs == report.bundle.positions
+
+
 def test_job_fails_without_a_majority():
     cluster = Cluster().start_first_job(["a", "x"])
 
@@ -207,6 +222,20 @@ def test_outputs_without_rows_are_committed_and_exempt_no_worker():
     cluster.run_workers(10)
 
     assert list(cluster.table.outputs - empty_positions) == [positions["b"]]
+
+
+@pytest.mark.xfail(strict=True, reason="one vote on an input without rows exempts later ones")
+def test_differing_worker_commits_no_empty_output_after_an_input_without_rows():
+    cluster = Cluster().start_first_job(["a", "b", "x"])
+    cluster.compute_row = lambda *_: None
+    empty_positions = cluster.finish_input("a", row=None).bundle.positions
+    cluster.run_workers(5)
+    del cluster.compute_row
+
+    cluster.finish_input("x", row=None)
+    cluster.run_workers(10)
+
+    assert cluster.table.outputs == empty_positions
 
 
 def test_worker_that_drops_all_rows_commits_no_output():

@@ -286,7 +286,8 @@ class Election:
             return result
         has_helpers = any(len(set(ballot.route.values())) > 1 for ballot in ballots)
         if has_helpers and self._round_index + 1 < _MAX_ROUND_COUNT:
-            self._round_index, self._repetition_count, self._voters = self._round_index + 1, 0, {}
+            self._round_index, self._repetition_count = self._round_index + 1, 0
+            self._voters = {key: _Voter() for key in self._voters}
             self._request_advance()
             return None
         indexes = [index for index, ids in voter_ids.items() if len(ids) > 1]
