@@ -10,3 +10,6 @@ Normalizing all text would merge the versions `1.1` and `1.10`. Text beside dura
 **Cost.** Up to two regular expressions for each type run on the text keys of a manifest with mixed types.
 
 **Tests.** `test_typed_key_equals_its_text_in_another_file` and the two after it in `tests/sources/test_unique_keys.py`.
+
+**What failed.** The first version took the type from a column that had only nulls or NaN, so `1.10` was left out as a duplicate of `1.1`, and a zero date failed the job.
+Now only a value establishes a type, and text that is no valid time stays text. The last two tests of that file cover both.

@@ -187,3 +187,24 @@ def test_text_beside_durations_of_two_units_is_refused(tmp_path):
 
     with pytest.raises(ManifestError, match="unique_by='key' has no unit here"):
         find_losers(directory / "*.{csv,parquet}")
+
+
+@pytest.mark.parametrize("missing_value", [None, float("nan")])
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+def test_missing_float_does_not_turn_text_keys_into_numbers(tmp_path, missing_value, suffix):
+    (tmp_path / "a.csv").write_text("id,key\na,1.1\nb,1.10\nc,2.0\nd,2\n")
+    (tmp_path / "b.jsonl").write_text(json.dumps({"id": "e", "key": missing_value}))
+    keys = pa.array([missing_value], pa.float64())
+    pq.write_table(pa.table({"id": ["e"], "key": keys}), tmp_path / "b.parquet")
+
+    assert find_losers(tmp_path / f"{{a.csv,b.{suffix}}}") == []
+
+
+def test_invalid_date_beside_timestamps_is_compared_as_text(tmp_path):
+    texts = ["0000-00-00 00:00:00+00", "1970-01-01T01:00:00+0100", "2026-02-30 00:00:00+00"]
+    rows = [f"{name},{text}" for name, text in zip("bcde", [*texts, texts[0]], strict=True)]
+    (tmp_path / "a.csv").write_text("\n".join(["id,key", *rows]))
+    keys = pa.array([0], pa.timestamp("ms", "UTC"))
+    pq.write_table(pa.table({"id": ["a"], "key": keys}), tmp_path / "b.parquet")
+
+    assert find_losers(tmp_path / "{a.csv,b.parquet}") == [1, 3]

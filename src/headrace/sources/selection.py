@@ -1,7 +1,9 @@
 """Applies a source's `columns` and `filter` to a fragment, and finds its `unique_by` columns."""
 
+import math
 import re
 from collections.abc import Collection, Iterator
+from contextlib import closing
 from dataclasses import replace
 from functools import partial
 from itertools import accumulate
@@ -46,7 +48,12 @@ def apply_selection(fragment: Fragment, selection: Selection) -> Fragment:
         selected_fragment = replace(
             fragment,
             unique_columns=unique_columns,
-            unique_types=[types.get(name, pa.null()) for name in unique_columns],
+            unique_types=[
+                types[name]
+                if name in types and (is_json or _has_values(fragment, name))
+                else pa.null()
+                for name in unique_columns
+            ],
             is_json=is_json,
         )
         if selection.columns is not None:
@@ -57,14 +64,22 @@ def apply_selection(fragment: Fragment, selection: Selection) -> Fragment:
     return selected_fragment
 
 
+def _has_values(fragment: Fragment, column_name: str) -> bool:
+    """pandas stores a column of missing values as float64, whatever other files have in it."""
+    with closing(fragment.iterate_batches(fragment.row_groups, [column_name])) as batches:
+        return any(batch[column_name].is_null(nan_is_null=True).false_count for batch in batches)
+
+
 def _read_json_schema(fragment: Fragment) -> pa.Schema:
-    """Return the keys of all rows, with the type float64 if a value is a float, or else null."""
+    """Return the keys of all rows, as float64 if a value is a finite float, or else as null."""
     keys: dict[str, Any] = {}
     float_keys: set[str] = set()
     for batch in fragment.iterate_batches(fragment.row_groups, [JSON_COLUMN]):
         for row in Block(fragment, batch).decode_json_objects():
             keys |= row
-            float_keys.update([key for key, value in row.items() if type(value) is float])
+            float_keys.update(
+                key for key, value in row.items() if type(value) is float and math.isfinite(value)
+            )
     return pa.schema({key: pa.float64() if key in float_keys else pa.null() for key in keys})
 
 

@@ -231,7 +231,13 @@ def _expand_decimal_texts(texts: pa.Array) -> pa.Array:
 
 def _convert_to_utc(texts: pa.Array) -> pa.Array:
     """The fractions stay text, because no unit has both the range and the precision of all."""
-    seconds = pc.replace_substring_regex(texts, r"\.\d+", "").cast(pa.timestamp("s", "UTC"))
+    try:
+        seconds = pc.replace_substring_regex(texts, r"\.\d+", "").cast(pa.timestamp("s", "UTC"))
+    except pa.ArrowInvalid:
+        # A text that is no time, such as MySQL's zero date, stays as it is.
+        if not (middle := len(texts) // 2):
+            return texts
+        return pa.concat_arrays([_convert_to_utc(texts[:middle]), _convert_to_utc(texts[middle:])])
     fractions = pc.replace_substring_regex(texts, r"^[^.]*(\.\d+)?.*$", r"\1Z")
     return pc.binary_join_element_wise(pc.utf8_rtrim(seconds.cast(pa.string()), "Z"), fractions, "")
 
