@@ -78,7 +78,8 @@ def read_function_names(path):
     """Return the functions with over 5% of the samples. py-spy can misread a stack that changes."""
     shares = Counter()
     for title in ElementTree.parse(path).iterfind(".//{*}title"):
-        name, share = re.fullmatch(r"(\S+) .* ([\d.]+)%", title.text).groups()
+        # A misread name can be empty or contain a line break.
+        name, share = re.fullmatch(r"(?s)(\S*).* ([\d.]+)%", title.text).groups()
         shares[name.rpartition(".")[2]] += float(share)
     return {name for name, share in shares.items() if share > 5}
 
