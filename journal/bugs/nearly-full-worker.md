@@ -27,3 +27,12 @@ A stage that selects Arrow's jemalloc pool has no thread cache, unless the worke
 ## Tests
 
 That test, unchanged. `test_model_that_nearly_fills_the_budget_restarts_no_stage_in_a_loop` is expected to fail.
+
+## An entry at the edge
+
+Open. `test_model_that_nearly_fills_the_budget_does_not_thrash[1024-760]` failed once, at a load average above 100: after 15 of 16 equal inputs, the last got `MemoryBudgetExceeded` in the first call of a new model.
+It did not recur in 48 runs with 12 at once on eight cores, or with weights of 756 to 794 MiB.
+
+The cause is inferred from the entry and from the sizes in those runs. An input needs about 34 MiB: 16 in the model, 12 in the decoder and one row of 6.
+That exceeds `_MIN_INPUT_BYTES`, so a worker with progress blames the input once its free memory has shrunk by a few MiB. What shrank it is unknown.
+A fix should compare the input's need with that of the finished inputs, instead of that constant.

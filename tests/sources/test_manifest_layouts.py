@@ -285,3 +285,17 @@ def test_byte_order_mark_is_removed_only_at_the_start_of_a_row(tmp_path, delimit
     rows = read_rows(tmp_path, {"m.csv": text})
 
     assert rows == [{"id": "a", "text": "one\n\ufefftwo"}, {"id": "b", "text": "x"}]
+
+
+@pytest.mark.xfail(reason="it looks like a joined file", raises=ManifestError, strict=True)
+@pytest.mark.parametrize(
+    ("text", "expected_ids"),
+    [
+        ("id,language,type,text\na,id,text,halo\nid,en,word,x\n", ["a", "id"]),
+        ("id,name\nIA,Iowa\nID,Idaho\n", ["IA", "ID"]),
+        ("#key=value\n" * 6 + "id,uri\na,a.mp4\n", ["a"]),
+        ("Source,https://example.com/clips\n\nid,uri\na,a.mp4\n", ["a"]),
+    ],
+)
+def test_single_file_that_resembles_joined_files_is_read(tmp_path, text, expected_ids):
+    assert [row["id"] for row in read_rows(tmp_path, {"m.csv": text})] == expected_ids
