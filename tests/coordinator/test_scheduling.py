@@ -130,6 +130,22 @@ def test_inputs_of_a_slow_or_stuck_worker_are_copied_and_the_loser_is_cancelled(
     assert list(cluster.held["a"]) == [2, 3]
 
 
+def test_stuck_worker_takes_no_inputs_from_others_until_it_makes_progress():
+    cluster = start_ending()
+    run_ending(cluster, 3, 0, is_idle=True)
+    cluster.report_bundle("b", [0, 1])
+    cluster.take_messages("b", control.RevokeInputs)
+    cluster.request_lease("b", 0, unstarted_count=2)
+
+    cluster.request_lease("a", 2)
+    assert cluster.take_messages("b", control.RevokeInputs) == []
+
+    reports = [StageReport(StageCounters(output_rows=1), executor_count=1)] * len(STAGES)
+    cluster.send_heartbeat("a", stages=reports)
+    cluster.request_lease("a", 2)
+    assert cluster.take_messages("b", control.RevokeInputs) == [control.RevokeInputs(RUN_ID, 1)]
+
+
 def test_inputs_are_not_copied_while_their_upload_makes_progress():
     cluster = start_ending(1)
     run_ending(cluster, 20, 0, is_flushing=True)

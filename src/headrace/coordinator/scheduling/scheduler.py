@@ -379,7 +379,11 @@ class Scheduler:
             self._history.record_event("inputs_copied", text, repeated_count=count)
 
     def _revoke_for_starved_workers(self, time_s: float) -> None:
-        while (recipient_id := self._demand.find_starved_worker(self.has_own_supply)) and (
+        def is_ignored(worker_id: str) -> bool:
+            # A stuck worker would take back the copies of its own inputs.
+            return self.has_own_supply(worker_id) or self._speculator.is_stuck(worker_id)
+
+        while (recipient_id := self._demand.find_starved_worker(is_ignored)) and (
             source_id := self._demand.find_largest_backlog()
         ):
             unstarted_count = self._demand.get_unstarted_count(source_id)

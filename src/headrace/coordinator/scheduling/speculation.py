@@ -46,6 +46,8 @@ class _Progress:
     # The event time of `heartbeat`. The other clock runs slow while the coordinator is busy.
     arrival_s: float = -math.inf
     is_idle: bool = False
+    # Its inputs were copied because it was stuck, and it has made no progress since.
+    is_stuck: bool = False
     total: float = 0.0
     heartbeat: Heartbeat | None = None
     # The counters at the start of the job's ending.
@@ -95,7 +97,7 @@ class Speculator:
         worker.heartbeat, worker.heartbeat_s = heartbeat, self._now_s
         worker.arrival_s = self._latest_arrival_s = time_s
         if total != worker.total or heartbeat.is_flushing:
-            worker.total = total
+            worker.total, worker.is_stuck = total, False
             worker.progress_s = self._cluster_progress_s = self._now_s
         worker.is_idle = heartbeat.is_idle and not heartbeat.is_writer_stalled
         if not (is_ending and worker.baseline):
@@ -109,6 +111,9 @@ class Speculator:
 
     def is_idle(self, worker_id: str) -> bool:
         return self._workers[worker_id].is_idle
+
+    def is_stuck(self, worker_id: str) -> bool:
+        return self._workers[worker_id].is_stuck
 
     def is_silent(self, worker_id: str) -> bool:
         return self._has_timed_out(self._workers[worker_id].heartbeat_s)
@@ -164,6 +169,7 @@ class Speculator:
                 if share := share[:max_count]:
                     copies.append(Copy(key, share))
                     copied_reasons.add(reason)
+                    self._workers[holder_id].is_stuck |= reason == "stuck"
                     self._delay_copies(share)
                     excluded |= share
         return copies, copied_reasons
