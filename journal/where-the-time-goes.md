@@ -122,3 +122,10 @@ This limit was known, but its cost was not: it is the job's whole tail. It is a 
 | 8 to 9 points in the steady state, on workers of 2 cores | From 15 to 130 s, decoders had 91 to 92% of the cores and supervisors 2.3%. The models, the tunnels, other tenants and idle time had the rest | Fewer and larger messages, or wider workers, whose supervisor takes 0.6 points ([archive efficiency](archive-efficiency.md)) |
 | 2% of the rows are computed twice | 1.018 and 1.021 times the rows. The damaged inputs' discarded rows and the order probe were not counted apart | |
 | The start | 8 s until the cores are busy | Nothing that matters for a day's job |
+
+## After the bug fixes
+
+Since the second table, about 300 commits have added checks, among them the comparison of a new table's workers. A short job on one machine [suggested a cost](cost-of-fixes.md). Questions for separate machines:
+
+1. What do these checks cost at the start, in bytes and in repeated rows, when hundreds of workers join a new table?
+2. Do wide workers reach the efficiency of 0.96 that workers of 2 cores miss? One machine cannot hold enough of them to exchange parts.

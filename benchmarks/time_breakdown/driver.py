@@ -33,7 +33,7 @@ from benchmarks.video.readers import FRAME_RATE, FRAME_SIZE
 from headrace.storage.store import get_delta_location, open_store
 
 _MODEL_UTILIZATION, _MEAN_DURATION_S, _DAMAGED_SHARE = 0.8, 450, 0.01
-_STARTUP_TIMEOUT_S, _REPORT_TIMEOUT_S, _STATUS_INTERVAL_S = 75, 20, 2
+_STARTUP_TIMEOUT_S, _REPORT_TIMEOUT_S, _STATUS_INTERVAL_S = 75, 60, 2
 
 
 @dataclass(frozen=True)

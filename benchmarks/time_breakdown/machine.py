@@ -101,8 +101,7 @@ def run_machine(
     directory: Path,
 ) -> None:
     core_count = len(os.sched_getaffinity(0)) // cpu_count * cpu_count
-    with contextlib.closing(BareDecoders(catalog.library)) as bare:
-        costs = [bare.take_costs(decode) for decode in (decode_with_pyav, decode_with_headrace)]
+    costs = _measure_bare_costs(catalog)
     MODEL_LOG_DIRECTORY.mkdir(exist_ok=True)
     for path in MODEL_LOG_DIRECTORY.iterdir():
         path.unlink()
@@ -116,7 +115,7 @@ def run_machine(
                 {
                     "core_count": core_count,
                     "worker_count": core_count // cpu_count,
-                    "costs": [{key.name: cost for key, cost in item.items()} for item in costs],
+                    "costs": costs,
                 },
             )
             plan = records.wait_for("plan", interval_s=5)
@@ -127,6 +126,7 @@ def run_machine(
                 time.sleep(plan["replacement_s"])
                 workers.start()
             records.wait_for("end", interval_s=5)
+        workers.send_signal(signal.SIGKILL)
         logs = {
             suffix: [np.fromfile(path) for path in MODEL_LOG_DIRECTORY.glob(f"*.{suffix}")]
             for suffix in ("rows", "cpu")
@@ -134,6 +134,7 @@ def run_machine(
         records.write(
             f"results/{name}",
             {
+                "costs": _measure_bare_costs(catalog),
                 "samples": sampler.samples,
                 "requests": server.requests,
                 "peak_share": sampler.peak_bytes / (_MEMORY_MIB_PER_CORE * cpu_count << 20),
@@ -144,3 +145,10 @@ def run_machine(
         )
     finally:
         workers.send_signal(signal.SIGKILL)
+
+
+def _measure_bare_costs(catalog: Catalog) -> list[dict[str, float]]:
+    """Return each bare decoder's core-seconds per second of video, by the encoding's name."""
+    with contextlib.closing(BareDecoders(catalog.library)) as bare:
+        costs = [bare.take_costs(decode) for decode in (decode_with_pyav, decode_with_headrace)]
+    return [{key.name: cost for key, cost in item.items()} for item in costs]

@@ -47,12 +47,17 @@ def build_report(
     catalog: Catalog, job: dict[str, Any], machines: dict[str, Any], results: dict[str, Any]
 ) -> dict[str, Any]:
     wall_s, status = job["end_time"] - job["start_time"], job["timeline"][-1]
+    final_machines = [machines[name] | {"costs": item["costs"]} for name, item in results.items()]
+    bare_limits_s = [
+        compute_limit_s(list(items), job["video_s"])
+        for items in (machines.values(), final_machines)
+    ]
     timelines = {name: Timeline(item, job) for name, item in results.items()}
     row_count = SAMPLE_FPS * sum(job["video_s"].values())
     computed_count = sum(item["row_count"] for item in results.values())
     core_count = sum(item["core_count"] for item in machines.values())
     model_s = sum(item["model_cpu_s"] for item in results.values()) * row_count / computed_count
-    limit_s = compute_limit_s(list(machines.values()), job["video_s"]) + model_s / core_count
+    limit_s = np.mean(bare_limits_s) + model_s / core_count
     bare_s = {name: compute_bare_s(item, job["video_s"]) for name, item in machines.items()}
     decoding = {
         name: item.find_active_range(_DECODER, _MIN_ACTIVE_S) for name, item in timelines.items()
@@ -74,6 +79,7 @@ def build_report(
         "longest_input_hours": max(item.duration_s for item in recordings) / 3600,
         "wall_s": wall_s,
         "limit_s": limit_s,
+        "bare_limit_before_and_after_s": bare_limits_s,
         "efficiency": limit_s / wall_s,
         "slowest_and_fastest_machine": [
             np.median(list(bare_s.values())) / select(bare_s.values()) for select in (max, min)
@@ -88,7 +94,7 @@ def build_report(
         },
         "percent_until_90": _compute_shares(timelines, decoding, cutoff_s),
         "decoder_percent_of_bare": 100
-        * compute_limit_s(list(machines.values()), job["video_s"]) ** -1
+        / np.mean(bare_limits_s)
         * sum(item.measure(_DECODER, 0, wall_s) for item in timelines.values())
         / core_count,
         "idle_percent_by_interval": [
