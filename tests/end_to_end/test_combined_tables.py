@@ -364,7 +364,7 @@ def test_replay_awaits_the_scan_of_a_shard_that_its_table_has(workspace, names, 
         run_tables(names, range(3))
 
 
-def test_object_is_requested_as_often_for_three_tables_as_for_one(workspace):
+def test_object_is_requested_as_often_for_three_tables_as_for_one(tmp_path):
     paths = []
 
     def serve_number(request):
@@ -373,11 +373,13 @@ def test_object_is_requested_as_often_for_three_tables_as_for_one(workspace):
 
     def count_requests(names):
         paths.clear()
-        for count in (1, 5):  # The checks of the second job's workers repeat only input 0.
-            items = [{"uri": f"{server.endpoint}/{number}"} for number in range(count)]
-            source = hr.from_items(items).fetch().map(parse_number)
-            workspace.run_job(*(workspace.build_branch(n, build_scaler(1), source) for n in names))
-        return sorted(path for path in paths if path != "/0")
+        items = [{"uri": f"{server.endpoint}/{number}"} for number in range(4)]
+        source = hr.from_items(items).fetch().map(parse_number)
+        workspace.run_job(*(workspace.build_branch(n, build_scaler(1), source) for n in names))
+        return sorted(paths)
 
-    with closing(LoopbackServer(serve_number)) as server:
+    # A second worker would repeat inputs for its check, and take over inputs that are fetched.
+    cluster = hr.LocalCluster(1, memory="768MiB", cpus=2)
+    with cluster, closing(LoopbackServer(serve_number)) as server:
+        workspace = Workspace(cluster, tmp_path)
         assert count_requests("abc") == count_requests("d")
