@@ -30,9 +30,13 @@ That test, unchanged. `test_model_that_nearly_fills_the_budget_restarts_no_stage
 
 ## An entry at the edge
 
-Open. `test_model_that_nearly_fills_the_budget_does_not_thrash[1024-760]` failed once, at a load average above 100: after 15 of 16 equal inputs, the last got `MemoryBudgetExceeded` in the first call of a new model.
+`test_model_that_nearly_fills_the_budget_does_not_thrash[1024-760]` failed once, at a load average above 100: after 15 of 16 equal inputs, the last got `MemoryBudgetExceeded` in the first call of a new model.
 It did not recur in 48 runs with 12 at once on eight cores, or with weights of 756 to 794 MiB.
 
 The cause is inferred from the entry and from the sizes in those runs. An input needs about 34 MiB: 16 in the model, 12 in the decoder and one row of 6.
 That exceeds `_MIN_INPUT_BYTES`, so a worker with progress blames the input once its free memory has shrunk by a few MiB. What shrank it is unknown.
-A fix should compare the input's need with that of the finished inputs, instead of that constant.
+
+Only what an input needs beyond the finished tasks of its stages now counts towards that constant. If equal inputs stop fitting, the worker reports that its stages do not fit, and no input gets an entry.
+An input that needs an eighth of the budget still fails, so that it cannot fail the job. For the same reason the comparison uses the mean of the finished tasks: against their maximum, the first input that does not fit is seldom much larger.
+
+`tests/worker/test_oversize.py` scripts those sizes, and fails without the change. The failure of the whole job was never reproduced, so its cause remains an inference.

@@ -31,7 +31,7 @@ class WorkerDriver:
         )
         run = control.StartRun("run", stages, b"", [TableTarget("/out", 1)], 0, "job")
         self.state = WorkerState(spec, run, first_id=2000, now_s=0)
-        self.now_s, self.messages = 0.0, []
+        self.now_s, self.messages, self.overhead_bytes = 0.0, [], 0
         # By stage name. Each stage has at most one executor.
         self.executor_ids, self.statuses, self.killed_names = {}, {}, []
         self._ready_heaps = ready_heaps or {}
@@ -71,7 +71,7 @@ class WorkerDriver:
                 )
                 for name, executor_id in self.executor_ids.items()
             }
-            self.send_event(events.Tick(0, samples))
+            self.send_event(events.Tick(self.overhead_bytes, samples))
 
     def request_heap(self, name, size_bytes, shortfall_bytes):
         """Grow an executor until its request for `size_bytes` lacks `shortfall_bytes`."""

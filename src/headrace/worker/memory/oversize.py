@@ -16,7 +16,8 @@ from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.execution.pools.supervision import Supervision
 from headrace.worker.execution.pools.write_pool import WritePool
 
-# Stages that leave an input less than this do not fit the worker, and no input fails.
+# Stages that leave less than this beyond the need of an ordinary input do not fit the worker, and
+# no small input fails.
 _MIN_INPUT_BYTES = 32 * MIB
 # Inputs below this share of the budget fail only on a worker with steady progress.
 _LARGE_INPUT_SHARE = 1 / 8
@@ -133,9 +134,19 @@ class OversizeReporter:
     def _may_fail_input(self, request: MemoryRequest, suspect: Suspect) -> bool:
         work = [item for item in self._list_work(request) if item.attempt_id == suspect.attempt_id]
         need_bytes = sum(item.need_bytes for item in work)
-        if self._measure_progress() > 0:
-            return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
-        return need_bytes + self.measure_largest_rows() >= self.large_input_bytes
+        if self._measure_progress() <= 0:
+            return need_bytes + self.measure_largest_rows() >= self.large_input_bytes
+        row_bytes = self._ledger.arena.used_bytes
+        return (
+            need_bytes + row_bytes >= self.large_input_bytes
+            or sum(map(self._measure_excess, work)) + row_bytes >= _MIN_INPUT_BYTES
+        )
+
+    def _measure_excess(self, work: Suspect) -> float:
+        """Return how much more `work` needs than the finished tasks of its stage did."""
+        executor = work.executor
+        finished_bytes = self._supervision.get_pool(executor).monitor.meter.finished_heap.mean
+        return max(0, work.need_bytes - max(0, finished_bytes - executor.idle_heap_bytes))
 
     def _fail_input(self, request: MemoryRequest, suspect: Suspect) -> bool:
         """Return False if no input is involved."""
