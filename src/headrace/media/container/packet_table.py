@@ -101,8 +101,12 @@ def matches_first_packet(source: OpenStream, table: PacketTable) -> bool:
     return False
 
 
-def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
-    """Demux the stream at least to `end_s`. Return None if no packet can be skipped."""
+def scan_packets(source: OpenStream, end_s: float, damage: DamageLog) -> PacketTable | None:
+    """Demux the stream at least to `end_s`. Return None if no packet can be skipped.
+
+    Raises:
+        MediaError: The demuxer has found damage before `end_s`, which is not tolerated.
+    """
     clock, reader = StreamClock(source), StreamDecoder(source, DamageLog(is_tolerated=False))
     entries: list[_Entry] = []
     order_counts: dict[int, OrderCount] = {}
@@ -111,7 +115,7 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
     may_hide_reordering, previous_headers = source.stream.cctx.name == "h264", None
     try:
         for packet in reader.scan_packets():
-            if source.follows_jump(len(entries)):
+            if packet is None or source.follows_jump(len(entries)):
                 return None
             headers = parameters.inspect_packet(packet)
             if packet.pts is None or not parameters.has_independent_keyframes:
@@ -138,6 +142,10 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
             if late_count > 2 * MAX_REORDER_DEPTH:
                 break
     except MediaError:
+        # The decoder's output may have reached `end_s` by the last packet.
+        is_needed = not entries or clock.convert_timestamp(max(entries)[0]) < end_s
+        if is_needed and not damage.is_tolerated:
+            raise
         return None
     table = _build_table(entries, order_counts)
     return table._replace(is_scanned=True, has_exact_ranges=has_exact_ranges) if entries else None

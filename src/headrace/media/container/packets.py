@@ -9,7 +9,7 @@ import io
 import itertools
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import Any
 
@@ -118,21 +118,41 @@ class StreamDecoder:
             raise MediaError(f"the file is corrupt: its {self._stream.type} stream has no frames")
         self._check_length(audio_duration_s)
 
-    def scan_packets(self) -> Iterator["av.Packet[Any]"]:
-        """Yield the packets of a video without decoding them, and report the demuxer's damage."""
+    def scan_packets(self) -> Iterator["av.Packet[Any] | None"]:
+        """Yield the packets of a video without decoding them, and report the demuxer's damage.
+
+        The last item is None if only a decoder can tell damage from a cut.
+        """
         self._is_starting = False
-        for packet in filter(None, self._demux_packets()):
+        packets = filter(None, self._demux_packets())
+        for packet in packets:
             if packet.is_corrupt or self._suspected_cause:
-                self._damage.report_damage(f"packet {self._packet_count} may be damaged")
+                if cause := self._suspected_cause:
+                    keyframes = (
+                        item for item in packets if item.is_keyframe and not item.is_corrupt
+                    )
+                    # In a full decode, these give a frame or exceed the errors that a cut leaves.
+                    if next(itertools.islice(keyframes, _MAX_PACKETS_AFTER_CUT, None), None):
+                        self._damage.report_damage(cause)
+                yield None
+                return
             yield packet
         self._check_length(audio_duration_s=0)
 
-    def check_packets(self, start: int, stop: int) -> None:
-        """Report the damage in a range of packets. The demuxer is at `start`, an IDR picture."""
-        self._packet_count = start
-        for packet in itertools.islice(self._demux_packets(), stop - start):
-            list(self._decode_packet(packet))
-        self._send_packet(None)
+    def decode_range(self, packets: Iterable["av.Packet[Any]"], start: int) -> Iterator[Any]:
+        """Yield the frames of the video's `packets`, the first of which has the index `start`."""
+
+        def count_packets() -> Iterator["av.Packet[Any] | None"]:
+            for index, packet in enumerate(packets, start):
+                self._packet_count = index
+                yield packet
+            yield None
+
+        return self._decode_in_order(count_packets())
+
+    def count_missing_frames(self) -> int:
+        """Return how many packets have given no frame and no error, once all are decoded."""
+        return self._pictures.count_missing_frames()
 
     def is_keyframe(self, frame: Any) -> bool:
         """Return whether both the container and the codec mark `frame` as a keyframe."""
@@ -154,7 +174,10 @@ class StreamDecoder:
         return keyframe_offsets, max((entry.pos for entry in entries), default=-1)
 
     def _decode_packets(self) -> Iterator[Any]:
-        for packet in self._demux_packets():
+        return self._decode_in_order(self._demux_packets())
+
+    def _decode_in_order(self, packets: Iterable["av.Packet[Any] | None"]) -> Iterator[Any]:
+        for packet in packets:
             for frame in self._decode_packet(packet):
                 self._pictures.add_frame(frame)
                 if (

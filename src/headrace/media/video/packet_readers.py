@@ -36,18 +36,26 @@ def demux_packets(source: OpenStream, plan: DecodingPlan) -> Packets:
     """Read a stream whose demuxer is at the start, and whose packets a scan has inspected."""
     packets, offset = demux_stream(source, _raise_mismatch), 0
     for run in plan.merge_runs():
-        first_pts, *later_pts = plan.table.pts[run.start : run.stop].tolist()
         if offset and plan.table.offsets[run.start] - offset > _MIN_SEEK_BYTES and can_seek(source):
-            source.container.seek(first_pts, stream=source.stream)
+            source.container.seek(int(plan.table.pts[run.start]), stream=source.stream)
             packets = demux_stream(source, _raise_mismatch)
-        while (packet := _demux_packet(packets)).pts != first_pts:
-            pass
-        yield packet
-        for pts in later_pts:
-            if (packet := _demux_packet(packets)).pts != pts:
-                raise PlanMismatchError(f"expected the timestamp {pts}, not {packet.pts}")
-            yield packet
+        yield from _take_packets(packets, plan.table.pts[run.start : run.stop])
         offset = int(plan.table.offsets[run.start : run.stop].max()) or offset
+
+
+def demux_range(source: OpenStream, plan: DecodingPlan, packet_range: range) -> Packets:
+    """Read the packets in `packet_range`. The demuxer is at or before its start."""
+    timestamps = plan.table.pts[packet_range.start : packet_range.stop]
+    return _take_packets(demux_stream(source, _raise_mismatch), timestamps)
+
+
+def _take_packets(packets: Packets, timestamps: NDArray[np.int64]) -> Packets:
+    """Skip to the first of `timestamps`, and yield the consecutive packets that have them."""
+    for index, pts in enumerate(map(int, timestamps)):
+        while (packet := _demux_packet(packets)).pts != pts:
+            if index:
+                raise PlanMismatchError(f"expected the timestamp {pts}, not {packet.pts}")
+        yield packet
 
 
 def read_packets(
@@ -103,9 +111,10 @@ def _inspect_ranges(
     previous_headers = None
     for index, data in zip(map(int, indices), iterate_ranges(file, ranges), strict=True):
         is_keyframe, is_discarded = bool(table.is_keyframe[index]), bool(table.is_discarded[index])
+        pts = int(table.pts[index])
         headers = parameters.inspect_data(data, is_keyframe, is_discarded)
         if not parameters.has_independent_keyframes:
-            raise PlanMismatchError("a keyframe depends on earlier parameter sets")
+            raise PlanMismatchError("a keyframe depends on earlier parameter sets", pts)
         if (
             may_hide_reordering
             and previous_headers
@@ -114,9 +123,9 @@ def _inspect_ranges(
             raise PlanMismatchError("the timestamps are in decoding order")
         previous_headers = headers
         if is_keyframe and is_inspected[index] and (count := parameters.parse_order_count(headers)):
-            rank = plan.keyframe_ranks[int(table.pts[index])]
+            rank = plan.keyframe_ranks[pts]
             if previous and not count.continues_from(previous[0], rank - previous[1]):
-                raise PlanMismatchError("the packets after a join give no frames")
+                raise PlanMismatchError("the packets after a join give no frames", pts)
             previous = count, rank
         yield index, data
 

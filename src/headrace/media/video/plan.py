@@ -9,7 +9,15 @@ from headrace.media.video.selection import Frame
 
 
 class PlanMismatchError(Exception):
-    """The stream is damaged or is not as the plan predicts. Only a full decode tells which."""
+    """The stream is damaged or is not as the plan predicts. Only a full decode tells which.
+
+    Attributes:
+        suspect_pts: The last packet that was read, if damage is a likely cause.
+    """
+
+    def __init__(self, cause: str, suspect_pts: int | None = None) -> None:
+        super().__init__(cause)
+        self.suspect_pts = suspect_pts
 
 
 class PacketRun(NamedTuple):

@@ -1,7 +1,7 @@
 """Decoding of the selected frames of a video.
 
 A plan decodes only the packets that those frames depend on. If the video allows none, or does not
-behave as it predicts, every packet is decoded, and only that full decode reports damage.
+behave as it predicts, every packet is decoded. Damage is reported only where that would find it.
 """
 
 import contextlib
@@ -83,7 +83,10 @@ class VideoSampler:
         plan, next_index = None, 0
         if self.selection != FrameSelection():
             with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
-                source, plan = self._build_plan(self._open_stream(stack), stack)
+                plan = self._build_plan(source := self._open_stream(stack))
+                if plan.table.is_scanned:
+                    stack.close()
+                    source = self._open_stream(stack)
                 decoder = PlanDecoder(source, plan, self._read_whole_file(source, plan))
                 for frame in self._convert_pictures(source, decoder):
                     next_index = frame.frame_index + 1
@@ -103,7 +106,7 @@ class VideoSampler:
         self._prepare_file(is_planned=True)
         with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
             if can_seek(source := self._open_stream(stack)):
-                source, plan = self._build_plan(source, stack)
+                plan = self._build_plan(source)
                 header = build_track_header(source) if plan.table.has_exact_ranges else None
                 return PartPlan(plan, header, source.stream.cctx.width * source.stream.cctx.height)
         return None
@@ -128,9 +131,9 @@ class VideoSampler:
                 yield from self._convert_pictures(source, decoder)
                 return
             except PlanMismatchError as error:
-                cause = str(error)
-        if not is_scanned:
-            self._check_damage(decoder.last_pts)
+                cause, suspect_pts = str(error), error.suspect_pts
+        if suspect_pts is not None:
+            self._check_damage(suspect_pts)
         raise SplitMismatchError(cause)
 
     def _prepare_file(self, *, is_planned: bool) -> None:
@@ -143,22 +146,22 @@ class VideoSampler:
         if is_fragmented(self.file) or (is_scanned_fully and read_at(self.file, 0, 4) == EBML_ID):
             use_copy(self.file, may_create=True)
 
-    def _check_damage(self, last_pts: int) -> None:
+    def _check_damage(self, suspect_pts: int) -> None:
         """Raise `MediaError` if that spares the file an unsplit decode that would end with one."""
-        pin_header(self.file)
-        with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
-            check_damage(*self._build_plan(self._open_stream(stack), stack), last_pts)
+        self._prepare_file(is_planned=True)
+        with contextlib.suppress(PlanMismatchError):
+            with open_stream(self.file, "video", self.damage) as source:
+                plan = self._build_plan(source)
+            check_damage(lambda: open_stream(self.file, "video", self.damage), plan, suspect_pts)
 
     def _open_stream(self, stack: contextlib.ExitStack) -> OpenStream:
         return stack.enter_context(open_stream(self.file, "video", self.damage))
 
-    def _build_plan(
-        self, source: OpenStream, stack: contextlib.ExitStack
-    ) -> tuple[OpenStream, DecodingPlan]:
-        """Return the stream, ready for the plan, and the plan, or raise `PlanMismatchError`."""
+    def _build_plan(self, source: OpenStream) -> DecodingPlan:
+        """Raise `PlanMismatchError` if there is no plan. A scan consumes the demuxer."""
         if not can_skip_packets(source) or self.damage.is_damaged:
             raise PlanMismatchError("the format allows no plan")
-        table = read_mp4_table(source) or scan_packets(source, self.selection.end_s)
+        table = read_mp4_table(source) or scan_packets(source, self.selection.end_s, self.damage)
         index = table and FrameIndex(table, StreamClock(source), source.has_declared_size)
         if not index or not index.has_ordered_timestamps():
             raise PlanMismatchError("the packets do not predict the frames")
@@ -169,10 +172,7 @@ class VideoSampler:
         has_counts = source.stream.cctx.name in ORDER_COUNT_CODECS and not self.trust_index
         if (is_scanned or not has_counts) and not index.is_continuous():
             raise PlanMismatchError("the packets after a join give no frames")
-        if is_scanned:
-            stack.close()
-            source = self._open_stream(stack)
-        return source, index.build_plan(self.selection)
+        return index.build_plan(self.selection)
 
     def _read_whole_file(self, source: OpenStream, plan: DecodingPlan) -> Packets:
         """Unlike those of a part, these frames cannot be withdrawn, so inspection runs ahead."""

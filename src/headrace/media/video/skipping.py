@@ -29,15 +29,16 @@ def can_skip_packets(source: OpenStream) -> bool:
     return is_known_codec and source.format_name in _TIMED_FORMATS
 
 
-class PlanDecoder:
-    """Decodes the runs of a plan with the unused decoder of `source`.
+def is_independent_picture(picture: Any) -> bool:
+    """With intra refresh, a keyframe only starts a gradual recovery."""
+    return bool(picture.key_frame and picture.pict_type == PictureType.I)
 
-    Attributes:
-        last_pts: The timestamp of the last packet that it has read.
-    """
+
+class PlanDecoder:
+    """Decodes the runs of a plan with the unused decoder of `source`."""
 
     def __init__(self, source: OpenStream, plan: DecodingPlan, packets: Packets) -> None:
-        self.last_pts = int(plan.table.pts[0])
+        self._last_pts = int(plan.table.pts[0])
         self._source = source
         self._plan = plan
         self._packets = packets
@@ -57,10 +58,12 @@ class PlanDecoder:
                         missing_pts.pop()
                     yield run, picture
                 if missing_pts:
-                    raise PlanMismatchError(f"no frame has the timestamp {missing_pts[-1]}")
+                    raise PlanMismatchError(
+                        f"no frame has the timestamp {missing_pts[-1]}", self._last_pts
+                    )
             next(self._packets, None)  # This inspects the packets after the last run.
         except av.FFmpegError as error:
-            raise PlanMismatchError(error.strerror) from error
+            raise PlanMismatchError(error.strerror, self._last_pts) from error
 
     def _decode_run(self, run: PacketRun) -> Iterator[Any]:
         """Yield the pictures from the keyframe on. Earlier ones depend on packets before it."""
@@ -78,7 +81,7 @@ class PlanDecoder:
     def _decode_packets(self, run: PacketRun, keyframe_pts: int) -> Iterator[Any]:
         self._decoder.flush_buffers()
         for packet in itertools.islice(self._packets, run.stop - run.start):
-            pts = self.last_pts = packet.pts or 0
+            pts = self._last_pts = packet.pts or 0
             skipped_frames = "DEFAULT" if pts in run.frames or pts == keyframe_pts else "NONREF"
             yield from self._decode_packet(packet, skipped_frames, ignores_log=pts < keyframe_pts)
         yield from self._decode_packet(None, "DEFAULT")
@@ -92,20 +95,19 @@ class PlanDecoder:
             pictures: list[Any] = self._source.stream.decode(packet)
         for level, _, text in () if ignores_log else log_records:
             if level <= av.logging.ERROR and _HARMLESS_MESSAGE not in text:
-                raise PlanMismatchError(text)
+                raise PlanMismatchError(text, self._last_pts)
         return [picture for picture in pictures if picture.pts not in self._discarded_pts]
 
     def _check_first_picture(self, picture: Any, run: PacketRun, keyframe_pts: int) -> None:
         is_first_run = run.start == 0
         if picture.pts != (min(run.frames) if is_first_run else keyframe_pts):
-            raise PlanMismatchError(f"a run starts at the timestamp {picture.pts}")
-        # With intra refresh, a keyframe only starts a gradual recovery.
-        if not is_first_run and not (picture.key_frame and picture.pict_type == PictureType.I):
+            raise PlanMismatchError(f"a run starts at the timestamp {picture.pts}", self._last_pts)
+        if not is_first_run and not is_independent_picture(picture):
             raise PlanMismatchError("a keyframe depends on earlier frames")
 
     def _check_picture(self, picture: Any) -> None:
         if picture.pts is None or is_frame_damaged(picture):
-            raise PlanMismatchError("a frame has errors")
+            raise PlanMismatchError("a frame has errors", self._last_pts)
         name = self._decoder.name
         if name == "h264" and picture.interlaced_frame:
             raise PlanMismatchError("a packet may be a single field")
