@@ -136,7 +136,7 @@ def check_every_gop(data):
     sampler = decoder._build_sampler(row)[0]
     if whole := sampler.plan_recording():
         table = whole.decoding.table
-        for pts in table.pts[table.is_keyframe].tolist() if whole.decoding.units else ():
+        for pts in table.pts[table.is_keyframe].tolist():
             sampler._check_damage(pts)
 
 

@@ -1,7 +1,10 @@
 """How a built-in decoder offers to split a long input. The engine chooses the parts."""
 
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
 
 
 class RowSplit(NamedTuple):
@@ -18,8 +21,8 @@ class RowSplit(NamedTuple):
             as other parts.
     """
 
-    costs_s: Sequence[float]
-    row_counts: Sequence[int]
+    costs_s: "Sequence[float] | NDArray[Any]"
+    row_counts: "Sequence[int] | NDArray[Any]"
     build_part: Callable[[int, int], dict[str, Any]]
     can_stop_early: bool = False
 

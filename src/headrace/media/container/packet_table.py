@@ -1,10 +1,10 @@
 """The timestamps and flags of a video's packets, obtained without decoding."""
 
-import itertools
-from collections.abc import Iterable
+import math
+import struct
 from contextlib import suppress
 from operator import attrgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import av
 import av.logging
@@ -24,7 +24,9 @@ from headrace.media.validation.order_counts import OrderCount
 from headrace.media.validation.output_order import is_h264_reordered
 from headrace.media.validation.parameter_sets import ParameterTracker
 
-_Entry = tuple[int, int, int, bool, bool]
+# The first five columns of a table.
+_ENTRY = struct.Struct("<qqi??")
+_ENTRY_DTYPE = np.dtype("<i8,<i8,<i4,?,?")
 
 
 class PacketTable(NamedTuple):
@@ -42,7 +44,7 @@ class PacketTable(NamedTuple):
 
     pts: NDArray[np.int64]
     offsets: NDArray[np.int64]
-    sizes: NDArray[np.int64]
+    sizes: NDArray[np.int32]
     is_keyframe: NDArray[np.bool_]
     is_discarded: NDArray[np.bool_]
     order_counts: dict[int, OrderCount]
@@ -72,9 +74,9 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
         return None
     entries = stream.index_entries
     get_fields = attrgetter("timestamp", "pos", "size", "is_keyframe", "is_discard")
-    table = _build_table(map(get_fields, entries), {})
+    table = _build_table(np.fromiter(map(get_fields, entries), _ENTRY_DTYPE, len(entries)), {})
     # An edit list can reorder the entries, which the composition offsets do not follow.
-    if (np.diff(table.offsets) <= 0).any() or table.sizes.min() <= 0:
+    if (table.offsets[1:] <= table.offsets[:-1]).any() or table.sizes.min() <= 0:
         return None
     with preserve_offset(file):
         boxes = find_sample_boxes(file, stream.index)
@@ -85,10 +87,12 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
     is_complete = table.offsets[-1] + table.sizes[-1] <= (source.container.size or 0)
     if delays is None or not is_complete or not source.has_declared_size:
         return None
-    pts = table.pts + delays
     if stream.start_time is None or table.is_discarded.all():
         return None
-    return table._replace(pts=pts - pts[~table.is_discarded].min() + stream.start_time)
+    pts = table.pts
+    pts += delays
+    pts += stream.start_time - pts[~table.is_discarded].min()
+    return table
 
 
 def matches_first_packet(source: OpenStream, table: PacketTable) -> bool:
@@ -108,19 +112,20 @@ def scan_packets(source: OpenStream, end_s: float, damage: DamageLog) -> PacketT
         MediaError: The demuxer has found damage before `end_s`, which is not tolerated.
     """
     clock, reader = StreamClock(source), StreamDecoder(source, DamageLog(is_tolerated=False))
-    entries: list[_Entry] = []
+    entries, latest_pts = bytearray(), -math.inf
     order_counts: dict[int, OrderCount] = {}
     parameters = ParameterTracker(source.stream.cctx)
     late_count, has_exact_ranges = 0, source.format_name == "mov"
     may_hide_reordering, previous_headers = source.stream.cctx.name == "h264", None
     try:
-        for packet in reader.scan_packets():
-            if packet is None or source.follows_jump(len(entries)):
+        for index, packet in enumerate(reader.scan_packets()):
+            if packet is None or source.follows_jump(index):
                 return None
             headers = parameters.inspect_packet(packet)
             if packet.pts is None or not parameters.has_independent_keyframes:
                 return None
-            may_hide_reordering &= not entries or packet.pts > entries[-1][0]
+            may_hide_reordering &= packet.pts > latest_pts
+            latest_pts = max(latest_pts, packet.pts)
             if (
                 may_hide_reordering
                 and previous_headers
@@ -131,10 +136,10 @@ def scan_packets(source: OpenStream, end_s: float, damage: DamageLog) -> PacketT
             # After a join just beyond the segment, the decoder may return later frames first.
             is_counted = packet.is_keyframe and late_count <= MAX_REORDER_DEPTH
             if is_counted and (order_count := parameters.parse_order_count(headers)):
-                order_counts[len(entries)] = order_count
+                _add_order_count(order_counts, index, order_count)
             has_exact_ranges = has_exact_ranges and not list(packet.iter_sidedata())
             flags = reader.is_marked_keyframe(packet), packet.is_discard
-            entries.append((packet.pts, packet.pos or 0, packet.size, *flags))
+            entries += _ENTRY.pack(packet.pts, packet.pos or 0, packet.size, *flags)
             is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
             # The time of a hidden packet says nothing about those of the next edit.
             late_count = late_count + (not packet.is_discard) if is_late else 0
@@ -143,15 +148,24 @@ def scan_packets(source: OpenStream, end_s: float, damage: DamageLog) -> PacketT
                 break
     except MediaError:
         # The decoder's output may have reached `end_s` by the last packet.
-        is_needed = not entries or clock.convert_timestamp(max(entries)[0]) < end_s
+        is_needed = not entries or clock.convert_timestamp(int(latest_pts)) < end_s
         if is_needed and not damage.is_tolerated:
             raise
         return None
-    table = _build_table(entries, order_counts)
+    table = _build_table(np.frombuffer(entries, _ENTRY_DTYPE), order_counts)
     return table._replace(is_scanned=True, has_exact_ranges=has_exact_ranges) if entries else None
 
 
-def _build_table(entries: Iterable[_Entry], order_counts: dict[int, OrderCount]) -> PacketTable:
-    values = np.fromiter(itertools.chain.from_iterable(entries), np.int64)
-    pts, offsets, sizes, is_keyframe, is_discarded = values.reshape(-1, 5).T
-    return PacketTable(pts, offsets, sizes, is_keyframe > 0, is_discarded > 0, order_counts)
+def _add_order_count(order_counts: dict[int, OrderCount], index: int, count: OrderCount) -> None:
+    """Only an open keyframe is compared with its predecessor, and every frame may be a keyframe."""
+    previous_index = next(reversed(order_counts), None)
+    if previous_index is not None and not (count.is_open or order_counts[previous_index].is_open):
+        del order_counts[previous_index]
+    order_counts[index] = count
+
+
+def _build_table(entries: NDArray[Any], order_counts: dict[int, OrderCount]) -> PacketTable:
+    pts, offsets, sizes, is_keyframe, is_discarded = (
+        entries[f"f{index}"].copy() for index in range(5)
+    )
+    return PacketTable(pts, offsets, sizes, is_keyframe, is_discarded, order_counts)

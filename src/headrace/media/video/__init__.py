@@ -120,11 +120,11 @@ class VideoDecoder(Decoder):
         if is_object_file(part) and not self.tolerate_damage:
             whole = self._build_sampler(row)[0].plan_recording()
             part = whole and VideoPart(row["data"], whole)
-        if not isinstance(part, VideoPart) or not (units := part.plan.decoding.units):
+        if not isinstance(part, VideoPart) or not len(part.plan.decoding.frames.pts):
             return None
         return RowSplit(
-            [part.plan.estimate_cost(unit) for unit in units],
-            [len(unit.list_selected_frames()) for unit in units],
+            part.plan.estimate_costs(),
+            part.plan.decoding.units.frame_counts,
             lambda start, stop: {**row, "data": part.slice_units(start, stop)},
             can_stop_early=True,
         )

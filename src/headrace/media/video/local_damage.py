@@ -50,7 +50,7 @@ def check_damage(
         start, warmup_stop = gop_starts[first_gop : first_gop + 2].tolist()
         stop = int(gop_starts[min(last_gop + 1, len(gop_starts) - 1)]) + _REPORT_DELAY_PACKETS
         # Damage after the last selected frame may be beyond a segment.
-        packet_range = range(start, min(stop, plan.units[-1].stop))
+        packet_range = range(start, min(stop, int(plan.units.stops[-1])))
         with open_source() as source:
             return _check_range(source, plan, packet_range, warmup_stop if start else 0)
 
@@ -113,7 +113,7 @@ def _seek_range(
                 source.stream.cctx.flush_buffers()
                 source.container.seek(int(plan.table.pts[packet_range.start]), stream=source.stream)
     except av.FFmpegError as error:
-        raise PlanMismatchError(error.strerror) from error
+        raise PlanMismatchError(str(error.strerror)) from error
     return demux_range(source, plan, packet_range)
 
 

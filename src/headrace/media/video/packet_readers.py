@@ -105,7 +105,7 @@ def _inspect_ranges(
         is_read[: min(MAX_REORDER_DEPTH, plan.inspected_range.stop)] = True
     indices = np.flatnonzero(is_read)
     sizes = np.where(is_decoded, table.sizes, np.minimum(table.sizes, PACKET_HEAD_BYTES))
-    ranges = zip(map(int, table.offsets[indices]), map(int, sizes[indices]), strict=True)
+    ranges = ((int(table.offsets[index]), int(sizes[index])) for index in indices)
     parameters = ParameterTracker(decoder)
     previous: tuple[OrderCount, int] | None = None
     previous_headers = None
@@ -123,7 +123,7 @@ def _inspect_ranges(
             raise PlanMismatchError("the timestamps are in decoding order")
         previous_headers = headers
         if is_keyframe and is_inspected[index] and (count := parameters.parse_order_count(headers)):
-            rank = plan.keyframe_ranks[pts]
+            rank = int(plan.ranks[index])
             if previous and not count.continues_from(previous[0], rank - previous[1]):
                 raise PlanMismatchError("the packets after a join give no frames", pts)
             previous = count, rank

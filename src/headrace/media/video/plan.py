@@ -1,10 +1,17 @@
-"""Which packets the selected frames depend on. Nothing here reads a file."""
+"""Which packets the selected frames depend on. Nothing here reads a file.
 
+Ten hours have millions of frames, so a plan has arrays, and no object per frame or GOP.
+"""
+
+import itertools
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from headrace.media.container.packet_table import PacketTable
+from headrace.media.container.timestamps import StreamClock
 from headrace.media.video.selection import Frame
 
 
@@ -25,15 +32,35 @@ class PacketRun(NamedTuple):
 
     Attributes:
         start, stop: The range of the packets in the plan's table.
-        frames: The frames that the packets must give, by timestamp. None is an unselected one.
+        required_pts: The frames that the packets must give, in ascending order.
     """
 
     start: int
     stop: int
-    frames: dict[int, Frame | None]
+    required_pts: NDArray[np.int64]
 
-    def list_selected_frames(self) -> list[Frame]:
-        return [frame for frame in self.frames.values() if frame]
+    def is_required(self, pts: int) -> bool:
+        return _find_value(self.required_pts, pts) is not None
+
+
+class SelectedFrames(NamedTuple):
+    """One entry per selected frame, in display order."""
+
+    pts: NDArray[np.int64]
+    frame_indices: NDArray[np.integer]
+    is_keyframe: NDArray[np.bool_]
+
+
+class Units(NamedTuple):
+    """One entry per GOP that has a selected frame.
+
+    Attributes:
+        starts, stops: The packets that those frames depend on. They overlap if GOPs are open.
+    """
+
+    starts: NDArray[np.integer]
+    stops: NDArray[np.integer]
+    frame_counts: NDArray[np.integer]
 
 
 class DecodingPlan(NamedTuple):
@@ -42,27 +69,42 @@ class DecodingPlan(NamedTuple):
     Attributes:
         first_run: The run that gives the video's first frame. That shows whether the frames are
             counted from the right one, and gives the decoder what only that frame carries.
-        units: One run for each GOP that has a selected frame. Those of open GOPs overlap.
+        cut_pts: The frame of a last packet that may be cut off, which the last unit must give.
         inspected_range: The packets that must pass inspection for the frames to be right.
-        keyframe_ranks: By timestamp, the position of each keyframe in display order.
+        ranks: The position of each packet in the display order of the whole video.
     """
 
     table: PacketTable
+    clock: StreamClock
     first_run: PacketRun
-    units: list[PacketRun]
+    frames: SelectedFrames
+    units: Units
+    cut_pts: int | None
     inspected_range: range
-    keyframe_ranks: dict[int, int]
+    ranks: NDArray[np.integer]
     is_reordered: bool
 
-    def merge_runs(self) -> list[PacketRun]:
-        """Return disjoint runs that give all frames."""
-        runs: list[PacketRun] = []
-        for unit in [self.first_run, *self.units]:
-            if not runs or unit.start > runs[-1].stop:
-                runs.append(PacketRun(unit.start, unit.stop, {}))
-            runs[-1] = runs[-1]._replace(stop=max(runs[-1].stop, unit.stop))
-            runs[-1].frames.update(unit.frames)
-        return runs
+    def find_frame(self, pts: int) -> Frame | None:
+        """Return the frame with that timestamp, if it is selected."""
+        frames = self.frames
+        if (index := _find_value(frames.pts, pts)) is None:
+            return None
+        time_s = self.clock.convert_timestamp(pts)
+        return Frame(int(frames.frame_indices[index]), time_s, bool(frames.is_keyframe[index]))
+
+    def merge_runs(self) -> Iterator[PacketRun]:
+        """Yield disjoint runs that give all frames."""
+        starts = np.r_[0, self.units.starts]
+        stops = np.maximum.accumulate(np.r_[self.first_run.stop, self.units.stops])
+        frame_bounds = np.r_[0, 0, self.units.frame_counts].cumsum()
+        bounds = np.r_[0, np.flatnonzero(starts[1:] > stops[:-1]) + 1, len(starts)]
+        for first, end in itertools.pairwise(bounds):
+            pts = self.frames.pts[frame_bounds[first] : frame_bounds[end]]
+            if first == 0:
+                pts = _insert_value(pts, int(self.first_run.required_pts[0]))
+            if end == len(starts) and self.cut_pts is not None:
+                pts = _insert_value(pts, self.cut_pts)
+            yield PacketRun(int(starts[first]), int(stops[end - 1]), pts)
 
     def slice_units(self, start: int, stop: int) -> "DecodingPlan":
         """Return the plan for the units from `start` to `stop`.
@@ -71,17 +113,32 @@ class DecodingPlan(NamedTuple):
         parameter set that changed since the previous keyframe. So by induction, the slices
         together verify what one pass over the file does.
         """
-        units, inspected = self.units[start:stop], self.inspected_range
-        first = units[0].start if start else inspected.start
-        end = self.units[stop].start + 1 if stop < len(self.units) else inspected.stop
+        starts, stops, frame_counts = (values[start:stop] for values in self.units)
+        inspected, is_last = self.inspected_range, stop >= len(self.units.starts)
+        first = int(starts[0]) if start else inspected.start
+        end = inspected.stop if is_last else int(self.units.starts[stop]) + 1
         # One further packet keeps the first run from merging with the first unit.
         head_count = min(self.first_run.stop + 1, first)
-        packet_stop = max(end, self.first_run.stop, *(unit.stop for unit in units))
-        table = self.table.select_packets(np.r_[:head_count, first:packet_stop])
-        shift, keyframe_pts = first - head_count, table.pts[table.is_keyframe].tolist()
+        indices = np.r_[:head_count, first : max(end, self.first_run.stop, int(stops.max()))]
+        shift, frame_start = first - head_count, int(self.units.frame_counts[:start].sum())
+        frames = slice(frame_start, frame_start + int(frame_counts.sum()))
+        pts, frame_indices, is_keyframe = self.frames
         return self._replace(
-            table=table,
-            units=[PacketRun(unit.start - shift, unit.stop - shift, unit.frames) for unit in units],
+            table=self.table.select_packets(indices),
+            frames=SelectedFrames(pts[frames], frame_indices[frames], is_keyframe[frames]),
+            units=Units(starts - shift, stops - shift, frame_counts),
+            cut_pts=self.cut_pts if is_last else None,
             inspected_range=range(first - shift, end - shift),
-            keyframe_ranks={pts: self.keyframe_ranks[pts] for pts in keyframe_pts},
+            ranks=self.ranks[indices],
         )
+
+
+def _find_value(sorted_values: NDArray[np.int64], value: int) -> int | None:
+    index = int(sorted_values.searchsorted(value))
+    return index if index < len(sorted_values) and sorted_values[index] == value else None
+
+
+def _insert_value(sorted_values: NDArray[np.int64], value: int) -> NDArray[np.int64]:
+    if _find_value(sorted_values, value) is not None:
+        return sorted_values
+    return np.insert(sorted_values, sorted_values.searchsorted(value), value)

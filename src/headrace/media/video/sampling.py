@@ -6,11 +6,14 @@ behave as it predicts, every packet is decoded. Damage is reported only where th
 
 import contextlib
 import math
+from array import array
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import BinaryIO, NamedTuple
 
 import av
+import numpy as np
+from numpy.typing import NDArray
 
 from headrace.batch.splits import SplitMismatchError
 from headrace.media.container.cuts import MAX_REORDER_DEPTH
@@ -38,8 +41,8 @@ from headrace.media.video.packet_readers import (
     inspect_packets,
     read_packets,
 )
-from headrace.media.video.plan import DecodingPlan, PacketRun, PlanMismatchError
-from headrace.media.video.selection import Frame, FrameSelection
+from headrace.media.video.plan import DecodingPlan, PlanMismatchError
+from headrace.media.video.selection import Frame, FrameSelection, FrameTimes
 from headrace.media.video.skipping import PlanDecoder, can_skip_packets
 from headrace.storage.object_copies import use_copy
 from headrace.storage.reader import is_remote_file
@@ -58,11 +61,11 @@ class PartPlan(NamedTuple):
     header: TrackHeader | None
     pixel_count: int
 
-    def estimate_cost(self, unit: PacketRun) -> float:
-        """Return the CPU seconds that `unit` takes."""
+    def estimate_costs(self) -> NDArray[np.float64]:
+        """Return the CPU seconds that each unit takes."""
+        starts, stops, frame_counts = self.decoding.units
         packet_s = _PACKET_S + self.pixel_count * _DECODED_PIXEL_S
-        conversion_s = len(unit.frames) * self.pixel_count * _CONVERTED_PIXEL_S
-        return (unit.stop - unit.start) * packet_s + conversion_s
+        return (stops - starts) * packet_s + frame_counts * (self.pixel_count * _CONVERTED_PIXEL_S)
 
 
 @dataclass(frozen=True)
@@ -87,8 +90,7 @@ class VideoSampler:
                 if plan.table.is_scanned:
                     stack.close()
                     source = self._open_stream(stack)
-                decoder = PlanDecoder(source, plan, self._read_whole_file(source, plan))
-                for frame in self._convert_pictures(source, decoder):
+                for frame in self._decode_plan(source, plan, self._read_whole_file(source, plan)):
                     next_index = frame.frame_index + 1
                     yield frame
                 return
@@ -96,8 +98,7 @@ class VideoSampler:
         # does not affect it, and only a full decode shows which frames are keyframes.
         is_fixed = self.selection.frame_count and not self.selection.prefer_keyframes
         if plan and next_index and is_fixed:
-            frames = (frame for unit in plan.units for frame in unit.list_selected_frames())
-            yield from self._decode_fully({frame.frame_index for frame in frames}, next_index)
+            yield from self._decode_fully(set(plan.frames.frame_indices.tolist()), next_index)
         else:
             yield from self._decode_fully(self._find_counted_indices(), next_index)
 
@@ -126,9 +127,8 @@ class VideoSampler:
             else:
                 is_trusted = self.trust_index or is_scanned
                 packets = read_packets(self.file, source.stream.cctx, part.decoding, is_trusted)
-            decoder = PlanDecoder(source, part.decoding, packets)
             try:
-                yield from self._convert_pictures(source, decoder)
+                yield from self._decode_plan(source, part.decoding, packets)
                 return
             except PlanMismatchError as error:
                 cause, suspect_pts = str(error), error.suspect_pts
@@ -186,12 +186,14 @@ class VideoSampler:
         lookahead_count = _LOOKAHEAD_PACKET_COUNT if plan.is_reordered else 0
         return read_packets(self.file, decoder, plan, self.trust_index, lookahead_count)
 
-    def _convert_pictures(self, source: OpenStream, decoder: PlanDecoder) -> Iterator[Frame]:
+    def _decode_plan(
+        self, source: OpenStream, plan: DecodingPlan, packets: Packets
+    ) -> Iterator[Frame]:
         converter = FrameConverter(source.stream, self.size, self.crop, self.quality)
         selects_keyframes = self.selection.keyframes_only or self.selection.prefer_keyframes
-        for run, picture in decoder.decode_pictures():
+        for picture in PlanDecoder(source, plan, packets).decode_pictures():
             converter.track_geometry(picture)
-            if frame := run.frames.get(picture.pts):
+            if frame := plan.find_frame(picture.pts):
                 if selects_keyframes and frame.is_keyframe and not picture.key_frame:
                     raise PlanMismatchError("only the container marks the frame as a keyframe")
                 yield frame._replace(picture=converter.convert_picture(picture))
@@ -214,9 +216,16 @@ class VideoSampler:
         if self.selection.frame_count is None:
             return None
         with open_stream(self.file, "video", self.damage) as source:
-            frames = self._decode_all_frames(source, wrap_picture=lambda _: None)
-            selected_frames = self.selection.select_frames(frames, float(source.stream.time_base))
-            return {frame.frame_index for frame in selected_frames}
+            times_s, keyframe_flags = array("d"), bytearray()
+            for frame in self._decode_all_frames(source, wrap_picture=lambda _: None):
+                times_s.append(frame.timestamp_s)
+                keyframe_flags.append(frame.is_keyframe)
+                if frame.timestamp_s >= self.selection.end_s:
+                    break
+            tick_s = float(source.stream.time_base)
+        times = FrameTimes(times_s.__getitem__, np.frombuffer(times_s).take, tick_s)
+        indices = self.selection.select_indices(times, np.frombuffer(keyframe_flags, bool))
+        return set(indices.tolist())
 
     def _decode_all_frames(
         self, source: OpenStream, wrap_picture: Callable[[av.VideoFrame], object]

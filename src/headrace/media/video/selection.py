@@ -3,7 +3,7 @@
 import bisect
 import itertools
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -15,6 +15,8 @@ if TYPE_CHECKING:
 _MILLISECOND_S = 0.001
 # Times are rounded to nanoseconds.
 _EPSILON_S = 1e-8
+# The number of frames whose times are estimated at once, which bounds the temporary arrays.
+_BLOCK_LENGTH = 65_536
 
 
 class Frame(NamedTuple):
@@ -24,6 +26,19 @@ class Frame(NamedTuple):
     timestamp_s: float
     is_keyframe: bool
     picture: Any = None
+
+
+class FrameTimes(NamedTuple):
+    """The times of a video's frames, which never decrease, by the frames' indices.
+
+    Attributes:
+        estimate_times: Like `get_time_s` for an array, to within a nanosecond.
+        tick_s: The unit of the stream's timestamps.
+    """
+
+    get_time_s: Callable[[int], float]
+    estimate_times: Callable[[Any], "NDArray[np.float64]"]
+    tick_s: float
 
 
 @dataclass(frozen=True)
@@ -36,20 +51,6 @@ class FrameSelection:
     start_s: float = -math.inf
     end_s: float = math.inf
     prefer_keyframes: bool = False
-
-    def find_candidates(
-        self, times_s: "NDArray[np.float64]", is_keyframe: "NDArray[np.bool_]"
-    ) -> "NDArray[np.int64]":
-        """Return the indices of frames among which `select_frames` selects as it does among all."""
-        import numpy as np  # A client that only builds a pipeline does not need it.
-
-        if self.fps is None:
-            return np.arange(len(times_s))
-        # `_undo_rounding` moves a time by less than this.
-        margin_s, fps = 2 * _MILLISECOND_S, float(self.fps)
-        previous_intervals = np.floor((np.r_[-np.inf, times_s[:-1]] - margin_s) * fps)
-        may_start_interval = previous_intervals != np.floor((times_s + margin_s) * fps)
-        return np.flatnonzero(may_start_interval | is_keyframe)
 
     def filter_frames(self, frames: Iterable[Frame], tick_s: float = 0) -> Iterator[Frame]:
         """Apply all options but `frame_count`. No frame after the segment is read but the first.
@@ -72,42 +73,77 @@ class FrameSelection:
             return first_frame
         return next((frame for frame in interval if frame.is_keyframe), first_frame)
 
-    def select_frames(self, frames: Iterable[Frame], tick_s: float = 0) -> list[Frame]:
-        """Apply all options. `frames` include one before the segment, if the video has any.
+    def select_indices(
+        self, times: FrameTimes, is_keyframe: "NDArray[np.bool_]"
+    ) -> "NDArray[np.int32]":
+        """Apply all options to the frames of a video, up to one after the segment if it has any."""
+        import numpy as np  # A client that only builds a pipeline does not need it.
 
-        `frame_count` takes the first frame of each of that many equal intervals. An interval
-        without a frame takes the nearest one that is not taken.
+        def count_frames(time_s: float) -> int:
+            return bisect.bisect_left(range(len(is_keyframe)), time_s, key=times.get_time_s)
+
+        start, stop = count_frames(self.start_s), count_frames(self.end_s)
+        if self.fps is not None:
+            # Whether a frame is the first of its interval depends on the earlier ones in it.
+            first = count_frames(self.start_s - 2 / self.fps)
+            blocks = (
+                self._find_candidates(times, is_keyframe, index, min(index + _BLOCK_LENGTH, stop))
+                for index in range(first, stop, _BLOCK_LENGTH)
+            )
+            frames = self.filter_frames(itertools.chain.from_iterable(blocks), times.tick_s)
+            return np.fromiter((frame.frame_index for frame in frames), np.int32)
+        indices = np.arange(start, stop, dtype=np.int32)
+        indices = indices[is_keyframe[start:stop]] if self.keyframes_only else indices
+        if self.frame_count is None or len(indices) <= self.frame_count:
+            return indices
+        # The last frame of the video lasts for the mean interval of the segment's frames.
+        last = min(stop, len(is_keyframe) - 1)
+        last_s = times.get_time_s(last)
+        end_s = min(self.end_s, last_s + (last_s - times.get_time_s(start)) / (last - start))
+        span_s = max(self.start_s, times.get_time_s(0)), end_s
+        spaced_indices = self._space_indices(times, is_keyframe, indices, span_s, self.frame_count)
+        return np.fromiter(spaced_indices, np.int32)
+
+    def _find_candidates(
+        self, times: FrameTimes, is_keyframe: "NDArray[np.bool_]", start: int, stop: int
+    ) -> Iterator[Frame]:
+        """Return frames among which `filter_frames` selects as among all from `start` to `stop`."""
+        import numpy as np
+
+        # `_undo_rounding` moves a time by less than this.
+        margin_s, fps = 2 * _MILLISECOND_S, float(self.fps or 0)
+        times_s = times.estimate_times(np.arange(start, stop))
+        previous_intervals = np.floor((np.r_[-np.inf, times_s[:-1]] - margin_s) * fps)
+        may_start_interval = previous_intervals != np.floor((times_s + margin_s) * fps)
+        indices = (np.flatnonzero(may_start_interval | is_keyframe[start:stop]) + start).tolist()
+        return map(Frame, indices, map(times.get_time_s, indices), is_keyframe[indices].tolist())
+
+    def _space_indices(
+        self,
+        times: FrameTimes,
+        is_keyframe: "NDArray[np.bool_]",
+        candidates: "NDArray[np.int32]",
+        span_s: tuple[float, float],
+        count: int,
+    ) -> Iterator[int]:
+        """Take the first of `candidates` in each of `count` equal intervals of `span_s`.
+
+        An interval without a frame takes the nearest one that is not taken.
         """
-        frames, video_frames = itertools.tee(frames)
-        candidates = list(self.filter_frames(frames, tick_s))
-        if self.frame_count is None or len(candidates) <= self.frame_count:
-            return candidates
-        first_s, last_s = self._measure_span(video_frames)
-        times_s = [_undo_rounding(frame.timestamp_s, tick_s) for frame in candidates]
-        selected_frames, index = [], -1
-        count = self.frame_count
+
+        def get_time_s(frame_index: Any) -> float:
+            return _undo_rounding(times.get_time_s(frame_index), times.tick_s)
+
+        (first_s, last_s), index = span_s, -1
         starts_s = [first_s + (last_s - first_s) * index / count for index in range(count)]
         for interval_index, (start_s, end_s) in enumerate(
             itertools.pairwise([*starts_s, math.inf])
         ):
-            last_index = len(times_s) - count + interval_index
-            index = bisect.bisect_left(times_s, start_s, index + 1, last_index)
-            stop = bisect.bisect_left(times_s, end_s, index + 1, last_index + 1)
-            selected_frames.append(self._select_frame(iter(candidates[index:stop])))
-        return selected_frames
-
-    def _measure_span(self, frames: Iterable[Frame]) -> tuple[float, float]:
-        """Return the part of the segment that the video covers, which has two frames or more."""
-        times_s = []
-        for frame in frames:
-            times_s.append(frame.timestamp_s)
-            if frame.timestamp_s >= self.end_s:
-                break
-        start_s = max(self.start_s, times_s[0])
-        # The last frame of the video lasts for the mean interval of the segment's frames.
-        times_s = times_s[bisect.bisect_left(times_s, start_s) :]
-        end_s = times_s[-1] + (times_s[-1] - times_s[0]) / (len(times_s) - 1)
-        return start_s, min(self.end_s, end_s)
+            last_index = len(candidates) - count + interval_index
+            index = bisect.bisect_left(candidates, start_s, index + 1, last_index, key=get_time_s)
+            stop = bisect.bisect_left(candidates, end_s, index + 1, last_index + 1, key=get_time_s)
+            interval = candidates[index:stop]
+            yield int(interval[is_keyframe[interval].argmax() if self.prefer_keyframes else 0])
 
 
 def _undo_rounding(timestamp_s: float, tick_s: float) -> float:

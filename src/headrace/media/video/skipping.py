@@ -46,24 +46,24 @@ class PlanDecoder:
         self._decoder = source.stream.cctx
         self._can_skip_pictures = self._decoder.name in MPEG_CODECS
 
-    def decode_pictures(self) -> Iterator[tuple[PacketRun, Any]]:
+    def decode_pictures(self) -> Iterator[Any]:
         """Yield every picture that the runs give, or raise `PlanMismatchError`."""
         try:
             for run in self._plan.merge_runs():
-                missing_pts = sorted(run.frames, reverse=True)
+                required_pts = map(int, run.required_pts)
+                missing_pts = next(required_pts, None)
                 for picture in self._decode_run(run):
-                    if missing_pts and picture.pts >= missing_pts[-1] != picture.pts:
+                    if missing_pts is not None and picture.pts > missing_pts:
                         break
-                    if missing_pts and picture.pts == missing_pts[-1]:
-                        missing_pts.pop()
-                    yield run, picture
-                if missing_pts:
-                    raise PlanMismatchError(
-                        f"no frame has the timestamp {missing_pts[-1]}", self._last_pts
-                    )
+                    if picture.pts == missing_pts:
+                        missing_pts = next(required_pts, None)
+                    yield picture
+                if missing_pts is not None:
+                    cause = f"no frame has the timestamp {missing_pts}"
+                    raise PlanMismatchError(cause, self._last_pts)
             next(self._packets, None)  # This inspects the packets after the last run.
         except av.FFmpegError as error:
-            raise PlanMismatchError(error.strerror, self._last_pts) from error
+            raise PlanMismatchError(str(error.strerror), self._last_pts) from error
 
     def _decode_run(self, run: PacketRun) -> Iterator[Any]:
         """Yield the pictures from the keyframe on. Earlier ones depend on packets before it."""
@@ -82,7 +82,7 @@ class PlanDecoder:
         self._decoder.flush_buffers()
         for packet in itertools.islice(self._packets, run.stop - run.start):
             pts = self._last_pts = packet.pts or 0
-            skipped_frames = "DEFAULT" if pts in run.frames or pts == keyframe_pts else "NONREF"
+            skipped_frames = "DEFAULT" if run.is_required(pts) or pts == keyframe_pts else "NONREF"
             yield from self._decode_packet(packet, skipped_frames, ignores_log=pts < keyframe_pts)
         yield from self._decode_packet(None, "DEFAULT")
 
@@ -100,7 +100,7 @@ class PlanDecoder:
 
     def _check_first_picture(self, picture: Any, run: PacketRun, keyframe_pts: int) -> None:
         is_first_run = run.start == 0
-        if picture.pts != (min(run.frames) if is_first_run else keyframe_pts):
+        if picture.pts != (run.required_pts[0] if is_first_run else keyframe_pts):
             raise PlanMismatchError(f"a run starts at the timestamp {picture.pts}", self._last_pts)
         if not is_first_run and not is_independent_picture(picture):
             raise PlanMismatchError("a keyframe depends on earlier frames")
