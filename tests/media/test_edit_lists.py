@@ -10,6 +10,7 @@ import pytest
 
 from headrace.media.video import VideoDecoder
 from headrace.media.video.selection import Frame, FrameSelection
+from tests.media.reference_selection import select_frames
 from tests.media.test_sampling import ENCODINGS, build_motion, decode_selection, draw_selection
 from tests.support.media_files import encode_video
 
@@ -101,7 +102,7 @@ def assert_edits_are_applied(name, seed):
                     (row["frame_index"], row["timestamp_s"], False, row["frame"])
                     for row in decode_selection(data, selection)
                 ],
-                selection.select_frames(frames),
+                select_frames(selection, frames),
                 f"seed={seed} {selection}",
             )
 

@@ -13,6 +13,7 @@ from headrace.media.video import VideoDecoder, packet_readers, sampling
 from headrace.media.video.frames import FrameConverter
 from headrace.media.video.selection import Frame, FrameSelection
 from headrace.storage.reader import open_version
+from tests.media.reference_selection import select_frames
 from tests.support.media_files import copy_packets, encode_video, join_videos
 from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
@@ -194,7 +195,7 @@ def assert_selections_equal_a_full_decode(name, seed, draw_data=draw_video):
     sampled_selections = [item for item in selections if item.fps or item.frame_count]
     selections += [replace(item, prefer_keyframes=True) for item in sampled_selections[:2]]
     for selection in selections:
-        expected_frames = selection.select_frames(all_frames)
+        expected_frames = select_frames(selection, all_frames)
 
         rows = decode_selection(data, selection)
 
@@ -297,7 +298,7 @@ def test_keyframes_that_an_mp4_index_omits_are_never_selected(name, is_decoded_f
     ):
         rows = decode_selection(bytes(data), selection)
 
-        expected_indices = [frame.frame_index for frame in selection.select_frames(all_frames)]
+        expected_indices = [frame.frame_index for frame in select_frames(selection, all_frames)]
         assert [row["frame_index"] for row in rows] == expected_indices, selection
 
 
