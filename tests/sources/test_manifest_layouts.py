@@ -256,6 +256,11 @@ def test_comments_above_a_header_are_skipped(tmp_path, comments, id_column):
         "key;url\n" + "1;a.mp4\n" * 5,
         "/data/a.mp4\n",
         "key;url\n1;s3://clips/a.mp4\n\n",
+        "Cat,https://example.com/1.jpg\n\n",
+        "Cat,https://example.com/watch?v=1\n\n",
+        "Cat,https://example.com/1\nDog,https://example.com/2\n\n",
+        "Source,https://example.com/clips\n",
+        "Question: why\n" * 7,
         build_xfail_param("a.mp4\n", reason="it looks like a title", raises=pytest.fail.Exception),
     ],
 )
@@ -270,7 +275,9 @@ def test_file_without_the_key_columns_is_not_skipped_as_titles(tmp_path, first_f
         "id,url,h,w",
         "key,URI,h,w",
         "id,path,,",
-        build_xfail_param("url,id,h,w", reason="it looks like a row", raises=pytest.fail.Exception),
+        "url,id,h,w",
+        "ID,Link,H,W",
+        build_xfail_param("k,url,h,w", reason="it looks like a row", raises=pytest.fail.Exception),
     ],
 )
 def test_repeated_header_with_renamed_columns_is_refused(tmp_path, header):
@@ -287,11 +294,20 @@ def test_byte_order_mark_is_removed_only_at_the_start_of_a_row(tmp_path, delimit
     assert rows == [{"id": "a", "text": "one\n\ufefftwo"}, {"id": "b", "text": "x"}]
 
 
-@pytest.mark.xfail(reason="it looks like a joined file", raises=ManifestError, strict=True)
 @pytest.mark.parametrize(
     ("text", "expected_ids"),
     [
-        ("id,language,type,text\na,id,text,halo\nid,en,word,x\n", ["a", "id"]),
+        pytest.param(
+            "id,language,type,text\na,id,text,halo\nid,en,word,x\n",
+            ["a", "id"],
+            marks=pytest.mark.xfail(
+                reason="it looks like a joined file", raises=ManifestError, strict=True
+            ),
+        ),
+        ("id,name\nid,Indonesian\nen,English\n", ["id", "en"]),
+        ("id,type,count\nthe,article,9\nid,noun,5\n", ["the", "id"]),
+        ("id,language,score\nclip1,en,3\nclip2,id,NA\n", ["clip1", "clip2"]),
+        ("Report\nAccount: 1\nPeriod: May\nZone:,UTC\nOwner: B\nFilter: no\n\nid,x\na,1\n", ["a"]),
         ("id,name\nIA,Iowa\nID,Idaho\n", ["IA", "ID"]),
         ("#key=value\n" * 6 + "id,uri\na,a.mp4\n", ["a"]),
         ("Source,https://example.com/clips\n\nid,uri\na,a.mp4\n", ["a"]),
@@ -299,3 +315,18 @@ def test_byte_order_mark_is_removed_only_at_the_start_of_a_row(tmp_path, delimit
 )
 def test_single_file_that_resembles_joined_files_is_read(tmp_path, text, expected_ids):
     assert [row["id"] for row in read_rows(tmp_path, {"m.csv": text})] == expected_ids
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,label\na,cat\nid,caption\nb,A dog\n",
+        "id,label\nclip1,Cat\nid,Caption\nclip2,Dog\n",
+        "id,label\na,Cat\nID,Caption\nb,Dog\nID,Caption\nc,Fox\n",
+        "id,width\nIA,640\nID,Height\nIL,480\n",
+        "id,uri\n1,a.mp4\nurl,id\nb.mp4,2\n",
+    ],
+)
+def test_header_that_differs_from_the_values_of_its_columns_is_refused(tmp_path, text):
+    with pytest.raises(ManifestError, match="row 3 is a header with other columns"):
+        read_rows(tmp_path, {"m.csv": text})

@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 from pyroaring import BitMap
 
 from headrace.protocol.messages.source import ManifestSource
+from headrace.sources.cell_shapes import ColumnShapes, find_cited_host, find_label
 from headrace.sources.columns import check_column_names, find_key_columns, normalize_name
 from headrace.units import MIB
 
@@ -24,10 +25,10 @@ BATCH_CHARACTER_COUNT = 8 * MIB
 MAX_LINE_LENGTH = 16 * MIB
 # More lines with several values, directly above the header, may be a table of another file.
 _MAX_ADJACENT_TITLE_COUNT = 2
-# So may more lines of any width, anywhere above it. Comments do not count.
+# So may more lines of any width, anywhere above it. Comments and labeled values do not count.
 _MAX_TITLE_COUNT = 5
-# "#12" may be an id.
-_COMMENT_PATTERN = re.compile(r'[\ufeff"\s]*#[#\s]')
+# "#12" and "#cat" may be ids.
+_COMMENT_PATTERN = re.compile(r'[\ufeff"\s]*#([#\s]|[^\W\d][\w .-]*(=|: ))')
 _URI_PATTERN = re.compile(r"(\w+:/|\.{0,2})/\S+")
 
 # The limit is global. Its default of 128 KiB is less than a transcript.
@@ -86,12 +87,17 @@ def _find_data_row(
     key_names = _list_key_names(header, source)
     titles = [row for row in rows_above if row.line_index not in comment_indexes]
     rows_by_index = {row.line_index: row for row in titles if row.delimiter == header.delimiter}
-    if len(rows_by_index) > _MAX_TITLE_COUNT:
+    labels = {find_label(row.names) for row in rows_by_index.values()} - {None}
+    if len(rows_by_index) - len(labels) > _MAX_TITLE_COUNT:
         return titles[0]
     if find_key_columns(header.names, source).uri:
+        # The inputs of a table would share their host.
+        hosts: set[str | None] = {None}
         for row in titles:
             if any(map(_URI_PATTERN.fullmatch, row.names)):
-                return row
+                if (host := find_cited_host(row.names)) in hosts:
+                    return row
+                hosts.add(host)
     for row in rows_above:
         has_key_name = not set(key_names).isdisjoint(map(normalize_name, row.names))
         if has_key_name and (row.delimiter == header.delimiter or len(row.names) > 1):
@@ -257,14 +263,18 @@ def parse_delimited(
     first_row_number, key_names = header.line_index + 2, _list_key_names(header, source)
     name_patterns = (r"[\s_-]+".join(map(re.escape, name.split("_"))) for name in key_names)
     key_pattern = f"^(?:{'|'.join(name_patterns)})$"
+    shapes = None
     for rows in group_rows(_read_rows(reader, header, has_quoting and is_quoting_optional)):
+        shapes = shapes or ColumnShapes(header.names, rows)
         cells = pc.utf8_trim_whitespace(pa.array(list(chain.from_iterable(rows)), pa.string()))
         cell_indices = np.arange(len(cells)).reshape(len(rows), -1)
         has_content = pc.binary_length(cells).to_numpy()[cell_indices].any(axis=1)
         # Files that were joined with `cat` repeat the header.
         has_key_name = pc.match_substring_regex(cells, key_pattern, ignore_case=True)
         for index in np.unique(pc.indices_nonzero(has_key_name).to_numpy() // len(header.names)):
-            if _is_repeated_header(rows[index], first_row_number + index, header, key_names):
+            if _is_repeated_header(
+                rows[index], first_row_number + int(index), header, key_names, shapes
+            ):
                 has_content[index] = False
         row_numbers.update((first_row_number + np.flatnonzero(has_content)).tolist())
         first_row_number += len(rows)
@@ -310,12 +320,12 @@ def _read_rows(
 
 
 def _is_repeated_header(
-    cells: list[str], row_number: int, header: Header, key_names: list[str]
+    cells: list[str], row_number: int, header: Header, key_names: list[str], shapes: ColumnShapes
 ) -> bool:
     """Raise ValueError for what may be a header with other columns.
 
     A single name is a value if it is in another column, as the language code "id" is, or if the
-    row has no other word.
+    row has no other word, unless the other values of the columns show otherwise.
     """
     expected_names, names = (list(map(normalize_name, row)) for row in (header.names, cells))
     all_names = set(filter(None, expected_names))
@@ -329,10 +339,13 @@ def _is_repeated_header(
             or common_names == set(key_names)
         )
     else:
-        is_header = any(names[expected_names.index(name)] == name for name in key_names) and (
-            sum(any(map(str.isalpha, name)) for name in names) > 1
+        key_indexes = [expected_names.index(name) for name in key_names]
+        is_header = (
+            any(names[index] == expected_names[index] for index in key_indexes)
+            and sum(any(map(str.isalpha, name)) for name in names) > 1
+            and not shapes.is_row(cells, key_indexes)
         )
-    if is_header:
+    if is_header or shapes.is_header(cells, row_number - header.line_index - 2):
         raise ValueError(
             f"row {row_number} is a header with other columns or another order than row "
             f"{header.line_index + 1}; pass files with different columns as separate manifests. "

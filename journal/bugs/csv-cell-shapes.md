@@ -1,0 +1,23 @@
+# Valid CSV files were refused as joined files
+
+**Found by** an independent test of [the previous fix](manifest-titles-and-renamed-headers.md). Release ab58ba4 read them.
+
+**Cause.** That fix judged a line by the column names alone, and titles by their number. The other values of a column are evidence too.
+
+| Line | Now | Evidence |
+|---|---|---|
+| `ID,Idaho` below `id,name`; `word,noun,5` below `word,pos,count` | A row | Each cell has the shape of other values of its column, and one has not the shape of the column's name. A shape is letter case, digits, and whether there are only words |
+| `url,id,h,w` below `id,uri,width,height`, which swapped values silently | Refused | It names a key and has only words, in two columns that had none |
+| `#key=value` | A comment | `#12` and `#cat` may still be ids |
+| Over five titles such as `Account: 12` | Titles | Each distinct label exempts one line, so a column of `Question: ...` is still refused |
+| `Source,https://example.com/clips` above an empty row | A title | A capitalized label, and a page without a query on a host that no other title has |
+
+**Not built.** One column without words is too little evidence for a header: among a million random ids of 11 characters, about 50 have only lowercase letters, and the language of such a row may be `id`.
+
+**What stays open.** `id,en` below `id,language` and `a,de` has the shapes of the header `id,caption` below `id,label` and `a,cat`. No reader can tell them apart, so both are refused.
+Six titles such as `Owner,Anna` are likewise rows of a table. A later header without any known name is still a row.
+
+**Cost.** Where ids are words, a later header in the letter case of the values and not of the first header, such as `ID,Caption` below `id,label` and `IA,Cat`, is a row again, as in ab58ba4.
+A first file of single rows that look like the titles above is skipped.
+
+**Tests.** The last two in `tests/sources/test_manifest_layouts.py`.
