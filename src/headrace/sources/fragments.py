@@ -13,18 +13,19 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from headrace.partitions import group_batches
+from headrace.sources.block_decoder import BLOCK_BYTES, BlockDecoder
 from headrace.sources.columns import KeyColumns
 from headrace.sources.failures import translate_errors
 from headrace.sources.hive import Partition
 from headrace.sources.spool import Spool
 from headrace.sources.url_ids import UrlIds
 from headrace.sources.versions import ObjectVersion, check_version, wait_for_timestamp_change
+from headrace.storage.reader import is_remote_file
 from headrace.storage.store import open_object
 from headrace.storage.uri import is_object_store, redact_text
 from headrace.units import MIB
 
 MAX_BLOCK_ROW_COUNT = 65536
-BLOCK_BYTES = 8 * MIB
 READ_BUFFER_BYTES = MIB
 
 
@@ -71,7 +72,7 @@ class ExternalFile:
 
 @dataclass(frozen=True)
 class RowGroup:
-    """A Parquet row group, which is decoded from its start in blocks of `block_row_count`.
+    """A Parquet row group, which is decoded from its start.
 
     Attributes:
         row_count: The number of its selected rows.
@@ -81,7 +82,6 @@ class RowGroup:
 
     index: int
     row_count: int
-    block_row_count: int
     start: int
     mask: pa.BooleanArray | None = None
 
@@ -166,14 +166,14 @@ class Fragment:
             try:
                 reader = _open_parquet(file)
                 self.file.check_unchanged()
+                # Ids rarely repeat. Remote URIs are not measured either, because a second read of
+                # each dictionary would end the readahead of the passes over the keys.
+                keys = self.keys
+                short_columns = keys if is_remote_file(file) else [keys.id or keys.uri]
+                decoder = BlockDecoder(file, reader, stored_names, short_columns)
                 for row_group in row_groups:
                     row_count = 0
-                    for batch in reader.iter_batches(
-                        row_group.block_row_count,
-                        [row_group.index],
-                        stored_names,
-                        use_threads=False,
-                    ):
+                    for batch in decoder.iterate_blocks(row_group.index, MAX_BLOCK_ROW_COUNT):
                         if not self.file.pins_version:
                             self.file.check_unchanged()
                         start, row_count = row_count, row_count + len(batch)
@@ -219,9 +219,7 @@ def read_footer(file: SpooledFile | ExternalFile) -> tuple[pa.Schema, list[RowGr
     for index in range(reader.num_row_groups):
         metadata = reader.metadata.row_group(index)
         if metadata.num_rows:
-            fitting_count = metadata.num_rows * BLOCK_BYTES // max(1, metadata.total_byte_size)
-            block_row_count = min(fitting_count + 1, MAX_BLOCK_ROW_COUNT)
-            row_groups.append(RowGroup(index, metadata.num_rows, block_row_count, start))
+            row_groups.append(RowGroup(index, metadata.num_rows, start))
             start += metadata.num_rows
     return reader.schema_arrow, row_groups
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, chain
 from pathlib import Path
 from typing import Protocol
 
@@ -24,6 +24,7 @@ from headrace.errors import ManifestError
 from headrace.protocol.messages.job import InputRecord, OnChange, TableSpec
 from headrace.protocol.messages.scan import ScanResult, ScanTask
 from headrace.protocol.messages.source import FileSource, ItemSource, SourceSpec, WebDatasetSource
+from headrace.sources.block_spill import BlockSpill
 from headrace.sources.blocks import Block
 from headrace.sources.file_stamps import FileStamps, FirstDigests
 from headrace.sources.fragments import Fragment, build_spooled_fragment
@@ -46,6 +47,9 @@ CACHE_BYTES = 64 * MIB
 MAX_CACHED_BLOCK_COUNT = 256
 # Leases advance through several stripes of the manifest at once, and retries go back.
 MAX_CURSOR_COUNT = 8
+# A cursor holds a decoded page of each column, whose size no footer has. While Arrow holds more
+# than this in the whole process, a cursor that advances moves its next blocks to disk and ends.
+MAX_ARROW_BYTES = 192 * MIB
 
 # Yields consecutive blocks, each with the position of its first row.
 Cursor = Generator[tuple[int, Block], None, None]
@@ -205,6 +209,7 @@ class Manifest:
         # Both are in order of last use. A key is the position of the first or the next row.
         self._cached_blocks: dict[int, Block] = {}
         self._cursors: dict[int, Cursor] = {}
+        self._spill = BlockSpill()
 
     def __reduce__(self) -> tuple[type["Manifest"], tuple[list[Fragment], Spool]]:
         """A copy in another process of this machine reads the same inputs while this is open."""
@@ -304,6 +309,7 @@ class Manifest:
         self._is_closed = True
         self._cursors = {}
         self._cached_blocks = {}
+        self._spill.close()
         self._spool.close()
 
     def _select_blocks(self, positions: BitMap) -> Iterator[tuple[int, Block, NDArray[np.int64]]]:
@@ -320,11 +326,13 @@ class Manifest:
 
     def _get_block(self, position: int) -> tuple[int, Block]:
         cache = self._cached_blocks
+        if self._is_closed:
+            raise ManifestError("the manifest is closed")
         for start, block in reversed(cache.items()):
             if start <= position < start + len(block):
                 cache[start] = cache.pop(start)
                 return start, block
-        start, block = self._decode_block(position)
+        start, block = self._spill.read_block(position) or self._decode_block(position)
         cached_bytes = sum(cached.size_bytes for cached in cache.values())
         while cached_bytes > CACHE_BYTES or len(cache) >= MAX_CACHED_BLOCK_COUNT:
             cached_bytes -= cache.pop(next(iter(cache))).size_bytes
@@ -333,7 +341,7 @@ class Manifest:
 
     def _decode_block(self, position: int) -> tuple[int, Block]:
         """Advance the nearest cursor, so that a retry does not rewind the sequential reader."""
-        _, _, group_start = self._locate_row_group(position)
+        fragment_index, group_index, group_start = self._locate_row_group(position)
         usable_keys = [key for key in self._cursors if group_start <= key <= position]
         if usable_keys:
             cursor = self._cursors.pop(max(usable_keys))
@@ -342,6 +350,13 @@ class Manifest:
         start, block = next(cursor)
         while start + len(block) <= position:
             start, block = next(cursor)
+        if pa.total_allocated_bytes() > MAX_ARROW_BYTES:
+            group = self._fragments[fragment_index].row_groups[group_index]
+            blocks, stop = chain([(start, block)], cursor), group_start + group.row_count
+            self._spill.add_blocks(blocks, stop, self._spool.directory)
+            cursor.close()
+            pa.default_memory_pool().release_unused()
+            return start, block
         self._cursors[start + len(block)] = cursor
         if len(self._cursors) > MAX_CURSOR_COUNT:
             self._cursors.pop(next(iter(self._cursors))).close()

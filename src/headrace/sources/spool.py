@@ -21,6 +21,7 @@ class Spool:
 
     def __init__(self, scratch_directory: Path) -> None:
         scratch_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.directory = scratch_directory
         self._file: IO[bytes] = tempfile.TemporaryFile(dir=scratch_directory)  # noqa: SIM115
         self._lock = threading.Lock()
 
@@ -28,6 +29,7 @@ class Spool:
         return f"/proc/{os.getpid()}/fd/{self._file.fileno()}"
 
     def __setstate__(self, path: str) -> None:
+        self.directory = Path(os.readlink(path)).parent
         self._file = open(path, "rb")  # noqa: SIM115
         self._lock = threading.Lock()
 

@@ -311,10 +311,17 @@ class ReplayInputs:
         return select_rare_inputs(rows)
 
     def _list_candidates(self, positions: BitMap) -> dict[int, str]:
-        records = self._manifest.read_inputs(positions)
         if isinstance(source := self._spec.source, ResultSource):
-            records = _remove_updated_inputs(source, records)
-        return {record.position: record.input_id for record in records}
+            records = _remove_updated_inputs(source, self._manifest.read_inputs(positions))
+            return {record.position: record.input_id for record in records}
+        # The other columns of so many rows may not fit memory.
+        return {
+            position: input_id
+            for selected, rows in self._manifest.iterate_rows(positions)
+            for position, input_id in zip(
+                selected.tolist(), rows.read_ids().to_pylist(), strict=True
+            )
+        }
 
     def _list_unchanged_inputs(self) -> dict[int, str]:
         """A fetch from a host or bucket that is gone would hold all commits, or fail the job."""

@@ -27,6 +27,11 @@ from headrace.storage.uri import is_object_store
 from headrace.table.commit.records import IndexEntry
 from headrace.table.delta.layout import parse_data_epoch
 from headrace.table.delta.table_store import TableStore, run_concurrently
+from headrace.table.reading.batch_sizes import (
+    DECODED_VALUE_BYTES,
+    count_batch_rows,
+    estimate_chunk_bytes,
+)
 from headrace.table.schema.column_types import VOID, get_stored_type
 from headrace.table.schema.table_schema import ENGINE_COLUMNS, decode_schema
 from headrace.table.writing.bundles import slice_rows
@@ -41,8 +46,6 @@ BATCH_BYTES = 4 * MIB
 _MAX_CHUNK_BYTES = 128 * MIB
 _ID_BATCH_SIZE = 1 << 16
 _FILES_PER_SCAN = 64
-# A decoded value with its levels, however few bits its encoding has.
-_DECODED_VALUE_BYTES = 8
 _OPENED_AHEAD_COUNT = 16
 _MAX_LOADED_BYTES = MIB // 2
 
@@ -248,53 +251,20 @@ def _count_rows(input_ids: pa.Array, run_lengths: NDArray[np.int64]) -> dict[str
 def iterate_rows(
     file: DataFileReader, row_groups: list[int] | None = None, columns: list[str] | None = None
 ) -> Iterator[pa.RecordBatch]:
+    leaf_indexes = range(file.metadata.num_columns)
     for index in row_groups or range(file.num_row_groups):
-        row_count = _count_batch_rows(file, index)
+        row_count = count_batch_rows(file.source, file.metadata, index, leaf_indexes, BATCH_BYTES)
         yield from file.iter_batches(row_count, [index], columns, use_threads=False)
 
 
 def estimate_chunk_count(size_bytes: int, row_count: int, leaf_count: int) -> float:
     """Return about how many column chunks a copy of a file with `leaf_count` columns has."""
-    return leaf_count * max(size_bytes, row_count * leaf_count * _DECODED_VALUE_BYTES) / BATCH_BYTES
+    return leaf_count * max(size_bytes, row_count * leaf_count * DECODED_VALUE_BYTES) / BATCH_BYTES
 
 
 def estimate_decoded_bytes(group: pq.RowGroupMetaData) -> int:
     """Return about the size of a decoded row group, with each dictionary's strings once."""
-    return sum(
-        max(chunk.total_uncompressed_size, _DECODED_VALUE_BYTES * chunk.num_values)
-        for chunk in map(group.column, range(group.num_columns))
-    )
-
-
-def _count_batch_rows(file: DataFileReader, group_index: int) -> int:
-    """Return how many rows of a row group have about BATCH_BYTES once they are decoded."""
-    group = file.metadata.row_group(group_index)
-
-    def count_rows(decoded_bytes: int) -> int:
-        return max(1, int(group.num_rows) * BATCH_BYTES // max(decoded_bytes, BATCH_BYTES))
-
-    chunks = list(map(group.column, range(group.num_columns)))
-    size_bytes = estimate_decoded_bytes(group)
-    for chunk in chunks:
-        if chunk.has_dictionary_page and chunk.physical_type == "BYTE_ARRAY":
-            paths = [chunk.path_in_schema]
-            reader = DataFileReader(file.source, metadata=file.metadata, read_dictionary=paths)
-            batches = reader.iter_batches(
-                count_rows(size_bytes), [group_index], paths, use_threads=False
-            )
-            # The first batch that has a value has the whole dictionary.
-            lengths = (_measure_longest_entry(batch.to_struct_array()) for batch in batches)
-            size_bytes += chunk.num_values * next(filter(None, lengths), 0)
-    return count_rows(size_bytes)
-
-
-def _measure_longest_entry(array: pa.Array) -> int:
-    """Return the bytes of the longest string in the dictionaries within `array`."""
-    if pa.types.is_dictionary(array.type):
-        return pc.max(pc.binary_length(array.dictionary)).as_py() or 0
-    if pa.types.is_struct(array.type):
-        return max(map(_measure_longest_entry, array.flatten()), default=0)
-    return _measure_longest_entry(array.values) if pa.types.is_nested(array.type) else 0
+    return sum(map(estimate_chunk_bytes, map(group.column, range(group.num_columns))))
 
 
 def match_rows(
