@@ -129,7 +129,8 @@ def start_process(directory: Path, *command: str) -> subprocess.Popen:
 def send_signal(processes: list[psutil.Process], signal_number: int) -> None:
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(signal_number)
+            if process.is_running():  # psutil would signal the reused pid of an exited process.
+                process.send_signal(signal_number)
 
 
 def start_nodes(directory: Path) -> dict[str, list[Node]]:

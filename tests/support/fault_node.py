@@ -61,7 +61,8 @@ class Node:
 
     def list_processes(self):
         with suppress(psutil.NoSuchProcess):
-            return [self.process, *self.process.children(recursive=True)]
+            if self.process.is_running():
+                return [self.process, *self.process.children(recursive=True)]
         return []
 
     def kill_processes(self):
@@ -138,5 +139,7 @@ class Node:
 
 def send_signal(processes, signal_number):
     for process in processes:
+        # psutil no longer checks a pid for reuse once it has found its process gone.
         with suppress(psutil.NoSuchProcess):
-            process.send_signal(signal_number)
+            if process.is_running():
+                process.send_signal(signal_number)
