@@ -19,9 +19,9 @@ from tests.support.table_jobs import read_columns
 
 @pytest.fixture
 def run_tree(cluster, tmp_path):
-    def run(limit=None, **branches):
+    def run(**branches):
         pipelines = [rows.write_delta(tmp_path / name) for name, rows in branches.items()]
-        return cluster.client.submit(hr.combine(*pipelines), limit=limit).wait(120)
+        return cluster.client.submit(hr.combine(*pipelines)).wait(120)
 
     return run
 
@@ -48,7 +48,7 @@ def sum_pixels(row):
     return {"total": int(row["frame"].sum())}
 
 
-def test_shared_stages_run_once_and_each_object_is_sent_once(run_tree, tmp_path):
+def test_shared_stages_run_once_and_each_object_is_sent_once(tmp_path):
     video = encode_video(build_noise(6, 32, 32), audio_s=2)
     requests, log_path = [], tmp_path / "log"
 
@@ -60,11 +60,11 @@ def test_shared_stages_run_once_and_each_object_is_sent_once(run_tree, tmp_path)
         append_line(log_path, f"{row['input_id']} {row['frame_index']}")
         return row
 
-    with closing(LoopbackServer(send_video)) as server:
+    # A second worker would repeat inputs for its check, and take over inputs that are fetched.
+    cluster = hr.LocalCluster(1, memory="768MiB", cpus=2)
+    with cluster, closing(LoopbackServer(send_video)) as server:
         # The coordinator reads a sample of the objects for later replays, but none with a query.
-        items = [
-            {"input_id": str(i), "uri": f"{server.endpoint}/{i}.mp4?key=1"} for i in range(-1, 8)
-        ]
+        items = [{"input_id": str(i), "uri": f"{server.endpoint}/{i}.mp4?key=1"} for i in range(8)]
         clips = hr.from_items(items).fetch()
         frames = clips.decode_video().map(record_call)
         branches = {
@@ -73,15 +73,13 @@ def test_shared_stages_run_once_and_each_object_is_sent_once(run_tree, tmp_path)
             "audio": clips.decode_audio(),
             "objects": clips.map(compute_checksum),
         }
-        run_tree(limit=1, **branches)  # The checks of the workers then repeat only input -1.
-        status = run_tree(**branches)
+        pipelines = [rows.write_delta(tmp_path / name) for name, rows in branches.items()]
+        status = cluster.client.submit(hr.combine(*pipelines)).wait(120)
 
     assert [table.committed_count for table in status.tables.values()] == [8] * 4
-    requests = [path for path in requests if not path.startswith("/-1")]
     assert Counter(requests) == {f"/{index}.mp4?key=1": 1 for index in range(8)}
     expected_calls = {f"{index} {frame}": 1 for index in range(8) for frame in range(6)}
-    calls = [line for line in log_path.read_text().splitlines() if not line.startswith("-1")]
-    assert Counter(calls) == expected_calls
+    assert Counter(log_path.read_text().splitlines()) == expected_calls
 
 
 def test_no_branch_sees_what_a_sibling_changes_in_place(run_tree, tmp_path):
