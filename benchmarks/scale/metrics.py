@@ -10,6 +10,8 @@ WARMUP_S = 20
 # The steady state ends when this share of the rows is computed.
 STEADY_ROW_SHARE = 0.95
 TIMELINE_INTERVAL_S = 10
+# The busy share of survivors is measured from the first kill until this long after the last one.
+LOSS_WINDOW_S = 60
 
 
 def summarize_throughput(run: Run, output: VerifiedOutput) -> dict:
@@ -20,7 +22,7 @@ def summarize_throughput(run: Run, output: VerifiedOutput) -> dict:
         "first_row_s": output.first_row_s,
         "first_commit_s": output.visible_s.min() - run.start_s,
         "last_row_s": output.end_s.max() - run.start_s,
-        "inputs_per_s": run.input_count / wall_s,
+        "inputs_per_s": len(output.end_s) / wall_s,
         "written_mb_per_s": output.size_bytes / wall_s / 1e6,
     }
 
@@ -50,6 +52,38 @@ def summarize_models(
     }
 
 
+def summarize_each_model(run: Run, output: VerifiedOutput, kill_times_s: list[float]) -> dict:
+    """A survivor is a model that has computed before the first kill and after the last one."""
+    calls = output.calls
+    model_ids, groups = np.unique(calls["model_id"], return_inverse=True)
+    periods_s = np.stack([calls["end_s"] - calls["busy_s"], calls["end_s"]])
+    first_s, last_s = np.full(len(model_ids), np.inf), np.zeros(len(model_ids))
+    np.minimum.at(first_s, groups, periods_s[0])
+    np.maximum.at(last_s, groups, periods_s[1])
+    start_s, stop_s = min(kill_times_s, default=np.inf), max(kill_times_s, default=np.inf)
+    figures = {
+        "model_count": len(model_ids),
+        "first_call_s": compute_percentiles(first_s[first_s < start_s] - run.start_s),
+        "last_call_s": compute_percentiles(
+            last_s[last_s > max(kill_times_s, default=0)] - run.start_s
+        ),
+    }
+    if survivor_count := int((is_survivor := (first_s < start_s) & (last_s > stop_s)).sum()):
+        periods_s = periods_s[:, is_survivor[groups]]
+
+        def compute_busy_share(start_s: float, stop_s: float) -> float:
+            busy_s = np.diff(periods_s.clip(start_s, stop_s), axis=0).sum()
+            return busy_s / (stop_s - start_s) / survivor_count
+
+        edges_s = np.arange(run.start_s, run.end_s, TIMELINE_INTERVAL_S)
+        figures |= {
+            "survivor_count": survivor_count,
+            "survivor_busy_share": compute_busy_share(start_s, stop_s + LOSS_WINDOW_S),
+            "survivor_busy_share_timeline": list(map(compute_busy_share, edges_s, edges_s[1:])),
+        }
+    return figures
+
+
 def summarize_commits(run: Run, output: VerifiedOutput) -> dict:
     """The latency is from the end of an input's last stage call until a reader sees the commit."""
     times_s = np.unique(output.visible_s)
@@ -74,7 +108,7 @@ def summarize_coordinators(run: Run, series: list[list[tuple[float, float, int]]
 
 
 def compute_percentiles(values) -> dict:
-    return dict(zip(("p50", "p99", "max"), np.quantile(values, (0.5, 0.99, 1)), strict=True))
+    return {f"p{rank}": np.percentile(values, rank) for rank in (50, 90, 99)} | {"max": max(values)}
 
 
 def round_figures(figures: dict) -> dict:

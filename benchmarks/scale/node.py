@@ -26,7 +26,6 @@ START_PATH = "start_time"
 REPORT_INTERVAL_S = 10.0
 POLL_INTERVAL_S = 0.2
 RESTART_DELAY_S = 10.0
-MASS_RESTART_DELAY_S = 60.0
 
 
 class Worker:
@@ -47,8 +46,9 @@ class Worker:
         return max((sampler.peak_bytes for sampler in self._samplers), default=0)
 
     def schedule_kills(self, options: argparse.Namespace, start_s: float) -> None:
-        if random.random() < options.mass_kill_share:
-            self._kills.append((start_s + options.mass_kill_at_s, MASS_RESTART_DELAY_S))
+        for offset_s in options.mass_kill_at_s:
+            if random.random() < options.mass_kill_share:
+                self._kills.append((start_s + offset_s, options.mass_restart_delay_s))
         time_s = start_s
         while options.kill_share_per_minute and time_s < start_s + 86_400:
             time_s += 60 * random.expovariate(options.kill_share_per_minute)
@@ -118,7 +118,10 @@ def main() -> None:
     parser.add_argument("--sample-interval-s", type=float, default=0.2)
     parser.add_argument("--kill-share-per-minute", type=float, default=0.0)
     parser.add_argument("--mass-kill-share", type=float, default=0.0)
-    parser.add_argument("--mass-kill-at-s", type=float, default=0.0, help="since the submission")
+    parser.add_argument(
+        "--mass-kill-at-s", type=float, nargs="+", default=[], help="since the submission"
+    )
+    parser.add_argument("--mass-restart-delay-s", type=float, default=60.0)
     options, worker_arguments = parser.parse_known_args()
 
     stop = threading.Event()

@@ -30,6 +30,7 @@ def build_report(root_uri: str) -> dict:
         slot_count = run.figures["slot_count"]
         slot_outages = [(*outage, slot_count / run.figures["workers"]) for outage in outages]
         figures |= metrics.summarize_models(run, output, slot_count, slot_outages)
+        figures |= metrics.summarize_each_model(run, output, [outage[0] for outage in outages])
     series = list(map(json.loads, read_directory(store, "coordinators")))
     return figures | metrics.summarize_coordinators(run, series)
 

@@ -24,11 +24,13 @@ from benchmarks.scale import metrics
 from benchmarks.scale.node import START_PATH
 from benchmarks.scale.observers import LogObserver
 from benchmarks.scale.verification import RUN_PATH, Run
-from benchmarks.scale.workloads import WORKLOADS, encode_manifest
+from benchmarks.scale.workloads import VOLATILE_COLUMNS, WORKLOADS, encode_manifest
 from headrace.storage.store import open_store
 
 STATUS_INTERVAL_S = 0.25
 PROGRESS_INTERVAL_S = 10.0
+# The workers stop the executors of the earlier job meanwhile.
+JOB_GAP_S = 5.0
 
 
 def pad_archive(archive: bytes, size_bytes: float) -> bytes:
@@ -80,7 +82,8 @@ def run_benchmark(options) -> None:
         frames_per_s = figures["frames_per_s"] = options.inputs_per_slot_s * mean_frame_count
         workload = dataclasses.replace(workload, frames_per_s=frames_per_s)
     source = hr.read_manifest(f"{root_uri}/manifest.parquet", id_column="id")
-    spec = workload.add_stages(source).write_delta(table_uri).build_job_spec()
+    pipeline = workload.add_stages(source).write_delta(table_uri, volatile_columns=VOLATILE_COLUMNS)
+    spec = pipeline.build_job_spec()
     spec = replace(spec, module_archive=pad_archive(spec.module_archive, 1e6 * options.module_mb))
 
     client = hr.Client(options.address, connect_timeout_s=600)
@@ -89,6 +92,11 @@ def run_benchmark(options) -> None:
     figures["slot_count"] = sum(worker.spec.resources.get("model", 0) for worker in workers)
     figures["module_bytes"] = len(spec.module_archive)
     with closing(LogObserver(table_uri)) as log:
+        if options.earlier_inputs:
+            figures["earlier_job"] = monitor_job(
+                client.submit_spec(replace(spec, limit=options.earlier_inputs))
+            )
+            time.sleep(JOB_GAP_S)
         start_s = time.time()
         job = client.submit_spec(spec)
         store.put(START_PATH, str(start_s).encode())
@@ -106,6 +114,7 @@ def main() -> None:
     parser.add_argument("--address", required=True, metavar="HOST:PORT,...")
     parser.add_argument("--workload", choices=WORKLOADS, default="studio")
     parser.add_argument("--inputs", type=int, required=True)
+    parser.add_argument("--earlier-inputs", type=int, default=0, help="of them, in an earlier job")
     parser.add_argument("--workers", type=int, required=True, help="the number to wait for")
     parser.add_argument("--seed", type=int, default=secrets.randbits(31))
     parser.add_argument("--inputs-per-slot-s", type=float, help="replaces the model's frame rate")

@@ -36,6 +36,8 @@ PART_TYPE = np.dtype(
         ("visible_s", "f8"),
     ]
 )
+# The rows of one model call in one file. `busy_s` is their share of its duration.
+CALL_TYPE = np.dtype([("model_id", "i8"), ("end_s", "f8"), ("busy_s", "f8")])
 
 
 class VerificationError(Exception):
@@ -66,11 +68,15 @@ class Summary:
     busy_s: np.ndarray
     first_row_s: float
     size_bytes: int
+    calls: np.ndarray
 
 
 @dataclass
 class VerifiedOutput:
-    """Per input, the end of its last stage call and of its commit. The rest is as in `Summary`."""
+    """Per input, the end of its last stage call and of its commit. The rest is as in `Summary`.
+
+    The rows of an earlier job are verified, but count in no figure.
+    """
 
     end_s: np.ndarray
     visible_s: np.ndarray
@@ -78,6 +84,7 @@ class VerifiedOutput:
     busy_s: np.ndarray
     first_row_s: float
     size_bytes: int
+    calls: np.ndarray
 
 
 def summarize_files(run: Run, table_uri: str, files: list[tuple[str, float]]) -> Summary:
@@ -106,8 +113,15 @@ def merge_summaries(run: Run, summaries: list[Summary]) -> VerifiedOutput:
     end_s, visible_s = np.zeros((2, run.input_count))
     np.maximum.at(end_s, positions, total.parts["end_s"].copy())
     visible_s[positions] = total.parts["visible_s"]
+    is_timed = end_s >= run.start_s
     return VerifiedOutput(
-        end_s, visible_s, total.row_counts, total.busy_s, total.first_row_s, total.size_bytes
+        end_s[is_timed],
+        visible_s[is_timed],
+        total.row_counts,
+        total.busy_s,
+        total.first_row_s,
+        total.size_bytes,
+        total.calls,
     )
 
 
@@ -122,6 +136,7 @@ def _add_summaries(summaries: list[Summary]) -> Summary:
         sum(item.busy_s for item in summaries),
         min(item.first_row_s for item in summaries),
         sum(item.size_bytes for item in summaries),
+        np.concatenate([item.calls for item in summaries]),
     )
 
 
@@ -149,15 +164,24 @@ def _summarize_file(run: Run, store, file: tuple[str, float]) -> Summary:
     np.add.at(parts["index_hash"], groups, hash_integers(row_indexes))
     np.maximum.at(parts["end_s"], groups, end_s)
     second_count = math.ceil(run.end_s - run.start_s)
+    table = table.filter(end_s >= run.start_s)
+    end_s = table["end_s"].to_numpy()
     seconds = np.clip(end_s - run.start_s, 0, second_count - 1).astype(int)
     busy_s = table["busy_s"].to_numpy() if run.checksums else np.zeros(len(table))
     return Summary(
         parts,
         np.bincount(seconds, minlength=second_count),
         np.bincount(seconds, busy_s, second_count),
-        end_s.min() - run.start_s,
-        len(data),
+        end_s.min(initial=math.inf) - run.start_s,
+        len(data) if len(table) else 0,
+        _list_calls(table) if run.checksums else np.zeros(0, CALL_TYPE),
     )
+
+
+def _list_calls(table: pa.Table) -> np.ndarray:
+    groups = table.group_by(["model_id", "end_s"], use_threads=False).aggregate([("busy_s", "sum")])
+    columns = [groups[name].to_numpy() for name in ("model_id", "end_s", "busy_s_sum")]
+    return np.asarray(np.rec.fromarrays(columns, dtype=CALL_TYPE))
 
 
 def verify_shard(root_uri: str, shard_index: int, shard_count: int) -> None:

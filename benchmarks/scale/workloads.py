@@ -2,6 +2,7 @@
 
 import math
 import random
+import secrets
 import time
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
@@ -18,6 +19,7 @@ from headrace.storage.store import open_store
 
 ID_PREFIX = "clip-"
 ROW_GROUP_ROWS = 1_000_000
+VOLATILE_COLUMNS = ["end_s", "busy_s", "model_id"]
 
 
 def encode_manifest(input_count: int, clip_count: int, seed: int) -> bytes:
@@ -63,7 +65,11 @@ def compute_checksums(embeddings: np.ndarray) -> np.ndarray:
 
 
 class TimedModel(synthetic.Model):
-    """Adds to each row the end time of its call and its share of the call's duration."""
+    """Adds to each row its call's end time, its share of the call's duration, and `model_id`."""
+
+    def __init__(self, **options) -> None:
+        super().__init__(**options)
+        self._model_id = secrets.randbits(63)
 
     def __call__(self, batch):
         start_s = time.time()
@@ -73,6 +79,7 @@ class TimedModel(synthetic.Model):
             "embedding": embeddings,
             "end_s": np.full(row_count, end_s),
             "busy_s": np.full(row_count, (end_s - start_s) / row_count),
+            "model_id": np.full(row_count, self._model_id),
         }
 
 
@@ -231,4 +238,12 @@ WORKLOADS = {
     ),
 }
 WORKLOADS["generated-clips"] = replace(WORKLOADS["small-clips"], is_fetched=False)
+WORKLOADS["tiny-clips"] = replace(
+    WORKLOADS["generated-clips"],
+    frame_size=(18, 32),
+    model_input_size=(16, 16),
+    blob_bytes=2500,
+    frames_per_s=7,
+    embedding_length=8,
+)
 WORKLOADS["leaking-decoder"] = replace(WORKLOADS["small-clips"], leak_bytes=4_000_000)
