@@ -35,8 +35,9 @@ _FAULT_WINDOW_S = _FILE_WINDOW_S = 60
 class Cluster:
     """Two coordinators, and the processes that host the light workers."""
 
-    def __init__(self, root_uri: str, directory: Path, stack: ExitStack) -> None:
+    def __init__(self, root_uri: str, directory: Path, stack: ExitStack, has_noise: bool) -> None:
         self._directory, self._stack = directory, stack
+        self._host_options = ["--noise"] if has_noise else []
         self.hosts: dict[psutil.Popen, Path] = {}
         self.coordinators, addresses = [], []
         for _ in range(2):
@@ -50,7 +51,7 @@ class Cluster:
     def start_hosts(self, host_count: int, worker_count: int) -> None:
         for _ in range(host_count):
             path = self._directory / f"{secrets.token_hex(4)}.json"
-            arguments = (self.address, str(worker_count), str(path))
+            arguments = (self.address, str(worker_count), str(path), *self._host_options)
             self.hosts[self._start_process("benchmarks.scale.light.host", *arguments)] = path
 
     def lose_hosts(self, host_count: int, signal_number: int) -> None:
@@ -189,7 +190,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
     root_uri = minio.create_bucket()
     manifest = light_job.build_manifest(options.inputs, options.max_duration_s, options.seed)
     spec = light_job.build_job_spec(root_uri, manifest)
-    cluster = Cluster(root_uri, directory, stack)
+    cluster = Cluster(root_uri, directory, stack, options.noise)
     print("coordinator pids:", *(item.pid for item in cluster.coordinators), file=sys.stderr)
     cluster.start_hosts(HOST_COUNT, options.workers // HOST_COUNT)
     client = headrace.Client(cluster.address)
@@ -216,6 +217,7 @@ def main() -> None:
     parser.add_argument("--resets-connections", action="store_true", help="else they go silent")
     parser.add_argument("--replacement-delay-s", type=float, default=0.0)
     parser.add_argument("--takeover-at-s", type=float, default=np.inf)
+    parser.add_argument("--noise", action="store_true", help="the files of all checks differ")
     parser.add_argument("--seed", type=int, default=secrets.randbits(31))
     parser.add_argument("--directory", type=Path, help="for the store and the logs, which remain")
     options = parser.parse_args()

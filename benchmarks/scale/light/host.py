@@ -24,13 +24,15 @@ def exit_on_error(_: object, context: dict) -> None:
     os._exit(1)
 
 
-async def run_workers(addresses: list[str], worker_count: int, log_path: Path) -> None:
+async def run_workers(
+    addresses: list[str], worker_count: int, log_path: Path, has_noise: bool
+) -> None:
     loop, interrupted = asyncio.get_running_loop(), asyncio.Event()
     loop.add_signal_handler(signal.SIGINT, interrupted.set)
     loop.set_exception_handler(exit_on_error)
     loop.set_default_executor(ThreadPoolExecutor(_UPLOAD_THREAD_COUNT))
     security = Security.from_environment()
-    workers = [LightWorker(addresses, security) for _ in range(worker_count)]
+    workers = [LightWorker(addresses, security, has_noise=has_noise) for _ in range(worker_count)]
     tasks = [asyncio.create_task(worker.follow_coordinator()) for worker in workers]
     tasks.append(asyncio.create_task(interrupted.wait()))
     done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -44,12 +46,17 @@ def main() -> None:
     parser.add_argument("addresses", metavar="HOST:PORT,...")
     parser.add_argument("worker_count", type=int)
     parser.add_argument("log_path", type=Path)
+    parser.add_argument("--noise", action="store_true")
     options = parser.parse_args()
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     gc.freeze()
     gc.set_threshold(100_000)
-    uvloop.run(run_workers(options.addresses.split(","), options.worker_count, options.log_path))
+    uvloop.run(
+        run_workers(
+            options.addresses.split(","), options.worker_count, options.log_path, options.noise
+        )
+    )
 
 
 if __name__ == "__main__":

@@ -83,7 +83,8 @@ class _Attempt:
 
 
 class LightWorker:
-    def __init__(self, addresses: list[str], security: Security) -> None:
+    def __init__(self, addresses: list[str], security: Security, *, has_noise: bool) -> None:
+        self._has_noise = has_noise
         self.log = WorkerLog()
         self._addresses = addresses
         self._security = security
@@ -385,7 +386,9 @@ class LightWorker:
             await asyncio.sleep(min(row_count, max_count) / ROWS_PER_CORE_S)
             results[record.position] = "done"
             if request.role in control.REPLAY_ROLES:
-                files = await write_replay(self._run, record, min(row_count, max_count))
+                files = await write_replay(
+                    self._run, record, min(row_count, max_count), has_noise=self._has_noise
+                )
                 results[record.position] = replace(files, is_prefix=row_count > max_count)
         connection.send(control.ReportCanaries(request.run_id, request.group_id, results))
 

@@ -30,10 +30,14 @@ async def write_bundle(run: StartRun, table_index: int, row_counts: dict[int, in
     return replace(bundle, table_index=table_index)
 
 
-async def write_replay(run: StartRun, record: InputRecord, row_count: int) -> OutputFiles:
+async def write_replay(
+    run: StartRun, record: InputRecord, row_count: int, *, has_noise: bool
+) -> OutputFiles:
+    """With `has_noise`, no two files have the same digest, as on GPUs or with a timestamp."""
     row_counts = {record.position: row_count}
     bundle = await write_bundle(run, record.table_mask.bit_length() - 1, row_counts)
-    digest = hashlib.sha256(encode_table(build_rows(row_counts))).digest()
+    data = bundle.bundle_id.encode() if has_noise else encode_table(build_rows(row_counts))
+    digest = hashlib.sha256(data).digest()
     return replace(bundle.locate_output(record.position), file_digests=(digest,))
 
 

@@ -96,6 +96,10 @@ class Probation:
         # By probation id. It keeps those that have left, as long as an election may be held.
         self._producers: dict[int, _Producer] = {}
         self._held: dict[str | int, HeldReport] = {}
+        # By probation id: its keys in `_held`, and perhaps some that were removed.
+        self._keys_by_producer: dict[int, list[str | int]] = {}
+        # The producers that have reported, matched or left since their reports were judged.
+        self._changed_ids: set[int] = set()
         # The parts that were released before their workers had matched.
         self._unmatched_parts: list[ReportParts] = []
         self._election: Election | None = None
@@ -142,10 +146,13 @@ class Probation:
         self.ballots.pop(worker_id, None)
         if self._election:
             self._election.remove_worker(worker_id)
-        self._is_due |= self.workers.pop(worker_id, None) is not None
+        if producer := self.workers.pop(worker_id, None):
+            self._changed_ids.add(producer.probation_id)
+            self._is_due = True
 
     def record_match(self, probation_id: int) -> None:
         self._matched_ids.add(probation_id)
+        self._changed_ids.add(probation_id)
         self._is_due = True
         if producer := self._producers.pop(probation_id, None):
             self.remove_worker(producer.spec.worker_id)
@@ -176,6 +183,9 @@ class Probation:
             return False
         key = report.bundle.bundle_id if isinstance(report, ReportBundle) else id(report)
         self._held[key] = HeldReport(worker_id, report, time_s)
+        for probation_id in report.producer_ids - self._matched_ids:
+            self._keys_by_producer.setdefault(probation_id, []).append(key)
+            self._changed_ids.add(probation_id)
         self._is_due = True
         return True
 
@@ -236,7 +246,7 @@ class Probation:
     def resolve_reports(self) -> list[str]:
         """Release or reject what can be. Return the workers that have passed for being alone."""
         lone_ids = []
-        for key, item in list(self._held.items()):
+        for key, item in self._take_due_reports():
             report = item.report
             # Without an election, the workers that remain could lose their next rows as well.
             if (decision := self._judge_report(report)) != "release":
@@ -261,9 +271,22 @@ class Probation:
         start_s = self._context.time_s - self._timeout_s
         if self.is_undecided or self._result_s > start_s:
             return []
+        if self._context.comparison_handlers:
+            return []  # The coordinator may be the cause, and a restart would add to its backlog.
         reports = (item.report for item in self._held.values() if item.start_s <= start_s)
         ids = {key for report in reports for key in report.producer_ids}
         return [key for key, item in self.workers.items() if item.probation_id in ids]
+
+    def _take_due_reports(self) -> list[tuple[str | int, HeldReport]]:
+        """Once rows exist to compare with, a decision changes only with a report's producers."""
+        changed_ids, self._changed_ids = sorted(self._changed_ids), set()
+        if not self._held:
+            self._keys_by_producer.clear()
+        if self.is_undecided:
+            self._changed_ids.update(self._keys_by_producer)
+            return list(self._held.items())
+        keys = (key for item in changed_ids for key in self._keys_by_producer.get(item, ()))
+        return list({key: self._held[key] for key in keys if key in self._held}.items())
 
     def _has_matched(self, report: Report) -> bool:
         return report.producer_ids <= self._matched_ids

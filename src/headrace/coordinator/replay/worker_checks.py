@@ -44,6 +44,8 @@ _LOSS_DELAY_S, _DIFFERENCE_DELAY_S, _MAX_LOSS_DELAY_S = 0.25, 15.0, 8.0
 _MINORITY_TIMEOUT_S = 15.0
 # A borrowed worker stays this long at most, to match the table and to arbitrate a difference.
 _BORROW_TIMEOUT_S = 120.0
+# A tick visits this many candidates for their timeouts. One whose step has finished is due anyway.
+_MAX_VISIT_COUNT = 256
 
 _CHECKING = "comparing the rows of the workers that have joined with those of the table"
 _ELECTING = "comparing the rows of the workers with each other before the first commit"
@@ -147,6 +149,8 @@ class WorkerChecks:
         self._sample_expiry_s = -math.inf
         self._candidates: dict[str, _Candidate] = {}
         self._due_ids: set[str] = set()
+        # The candidates that later ticks visit, before any has its next turn.
+        self._unvisited_ids: list[str] = []
         # By the id of an excluded worker: its difference. It must match before it is admitted.
         self._excluding_verdicts: dict[str, Verdict] = {}
         # The workers that were excluded and have not passed since, also if their inputs changed.
@@ -216,17 +220,19 @@ class WorkerChecks:
         return (_CHECKING, False) if candidates else None
 
     def request_advance(self) -> None:
-        """Let the next `advance` visit all candidates. Call it at each tick."""
-        self._due_ids.update(self._candidates)
+        """Let the next `advance` visit the candidates whose turn it is. Call it at each tick."""
+        self._unvisited_ids = self._unvisited_ids or list(self._candidates)
+        self._due_ids.update(self._unvisited_ids[-_MAX_VISIT_COUNT:])
+        del self._unvisited_ids[-_MAX_VISIT_COUNT:]
         self._is_tick_due = True
         self.probation.request_advance()
 
     def advance(self) -> None:
-        if self._is_tick_due:
+        if is_tick := self._is_tick_due:
             self.probation.record_shares()
-            for worker_id in self.probation.list_overdue_workers():
-                self._end_probation(worker_id)
         self._advance_candidates()
+        for worker_id in self.probation.list_overdue_workers() if is_tick else ():
+            self._end_probation(worker_id)
         while self.probation.take_due():
             self._advance_probation()
             self._advance_candidates()

@@ -27,8 +27,9 @@ from headrace.coordinator.commands import (
     SendLease,
 )
 from headrace.coordinator.logs import name_table
+from headrace.coordinator.runtime.comparison_cache import ComparisonCache
 from headrace.coordinator.runtime.input_store import InputStore
-from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
+from headrace.coordinator.runtime.threads import SerialThread, ThreadPool, run_on_new_thread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
 from headrace.protocol.messages.admission import Admission
@@ -111,6 +112,8 @@ class RunDriver:
         self._part_threads = [SerialThread("headrace-parts") for _ in indexes]
         self._manifest_thread = SerialThread("headrace-manifest")
         self._poll_thread = SerialThread("headrace-poll")
+        self._comparisons = ComparisonCache(self._compare_files)
+        self._comparison_pool: ThreadPool | None = None
         self._comparison_slots = asyncio.Semaphore(_MAX_COMPARISON_COUNT)
         self._stop = threading.Event()
         self._storage: RunStorage | None = None
@@ -201,20 +204,9 @@ class RunDriver:
             self._handle_event(events.SourcePolled(time.monotonic(), self._job_id, poll.result))
 
     async def compare_outputs(self, command: CompareOutputs) -> None:
-        index = command.table_index
-        inputs = self._get_table(index).replay_inputs
-
-        def compare() -> list[events.Differences | None]:
-            return [inputs.compare_outputs(command)]
-
-        async with self._comparison_slots:
-            with closing(SerialThread("headrace-replay")) as thread:
-                results = await self._run_operation(thread, compare, index)
-                if results == [None]:
-                    await self._run_on_table(index, partial(inputs.relocate_outputs, command))
-                    results = await self._run_operation(thread, compare, index)
-        for differences in results or ():
-            arguments = (self._job_id, command.request_id, differences, index)
+        differences = await self._comparisons.get_differences(command)
+        if not self._stop.is_set():
+            arguments = (self._job_id, command.request_id, differences, command.table_index)
             self._handle_event(events.OutputsCompared(time.monotonic(), *arguments))
 
     async def apply_verdict(self, command: ApplyVerdict) -> None:
@@ -282,12 +274,28 @@ class RunDriver:
         closed = self._table_threads[0].submit_call(partial(self._close_storage, idle_futures))
         for thread in (self._table_threads[0], self._poll_thread, *self._part_threads):
             thread.close()
+        if self._comparison_pool:
+            self._comparison_pool.close()
         return asyncio.wrap_future(closed)
 
     def _stop_operations(self) -> None:
         self._stop.set()
         for pool in self.worker_pools:
             pool.close()
+
+    async def _compare_files(self, command: CompareOutputs) -> events.Differences | None:
+        """Each waits for the event loop, which threads that never pause would starve of the GIL."""
+        if self._stop.is_set():
+            return None
+        pool = self._comparison_pool or ThreadPool("headrace-replay", _MAX_COMPARISON_COUNT)
+        self._comparison_pool, index = pool, command.table_index
+        inputs = self._get_table(index).replay_inputs
+        compare = partial(inputs.compare_outputs, command)
+        async with self._comparison_slots:
+            if (differences := await self._run_operation(pool, compare, index)) is not None:
+                return differences
+            await self._run_on_table(index, partial(inputs.relocate_outputs, command))
+            return await self._run_operation(pool, compare, index)
 
     async def _start_table(
         self,
@@ -368,7 +376,7 @@ class RunDriver:
         return await self._run_operation(self._table_threads[table_index], function, table_index)
 
     async def _run_operation(
-        self, thread: SerialThread, function: Callable[[], T], table_index: int | None = None
+        self, thread: ThreadPool, function: Callable[[], T], table_index: int | None = None
     ) -> T | None:
         """Return the result of `function`, or None if it failed or the run was closed."""
         if self._stop.is_set():

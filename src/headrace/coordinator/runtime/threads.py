@@ -11,13 +11,14 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 
-class SerialThread:
-    """Runs calls in order. Unlike `ThreadPoolExecutor`, it never delays the process's exit."""
+class ThreadPool:
+    """Starts calls in order. Unlike `ThreadPoolExecutor`, it never delays the process's exit."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, thread_count: int) -> None:
         self._calls: queue.SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None]
         self._calls = queue.SimpleQueue()
-        threading.Thread(target=self._run_calls, name=name, daemon=True).start()
+        for _ in range(thread_count):
+            threading.Thread(target=self._run_calls, name=name, daemon=True).start()
 
     def submit_call(self, function: Callable[[], T]) -> Future[T]:
         future: Future[T] = Future()
@@ -28,7 +29,7 @@ class SerialThread:
         return await asyncio.wrap_future(self.submit_call(function))
 
     def close(self) -> None:
-        """End the thread after the calls submitted so far."""
+        """End the threads after the calls submitted so far."""
         self._calls.put(None)
 
     def _run_calls(self) -> None:
@@ -39,6 +40,14 @@ class SerialThread:
                     future.set_result(function())
                 except BaseException as error:
                     future.set_exception(error)
+        self._calls.put(None)  # For the next thread.
+
+
+class SerialThread(ThreadPool):
+    """Runs calls in order."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(name, 1)
 
 
 async def run_on_new_thread(name: str, function: Callable[[], T]) -> T:
