@@ -44,12 +44,22 @@ class ModelTrace:
         paths = run_directory.glob(f"{model.resource}-*.trace")
         calls = [np.loadtxt(path, ndmin=2) for path in paths if path.stat().st_size]
         self.starts, self.ends, self.row_counts = np.concatenate(calls).T
+        self._model = model
         self._slot_count = workload.count_slots(model.resource) or workload.cpu_count
 
     def compute_busy_share(self, start_time: float, end_time: float) -> float:
         """Return the share of all slots' time in the interval that was spent inside the model."""
         durations = self.ends.clip(start_time, end_time) - self.starts.clip(start_time, end_time)
         return durations.sum() / self._slot_count / (end_time - start_time)
+
+    def compute_idle_s(self, start_time: float, end_time: float) -> float:
+        """Return the seconds of the interval that the mean slot spent outside the model."""
+        return (end_time - start_time) * (1 - self.compute_busy_share(start_time, end_time))
+
+    def compute_excess_s(self) -> float:
+        """Return the seconds by which the mean slot's calls exceeded the cost of their rows."""
+        cost_s = self.row_counts.sum() * self._model.row_ms / 1000
+        return ((self.ends - self.starts).sum() - cost_s) / self._slot_count
 
     def build_timeline(self, start_time: float, duration_s: float) -> list[int]:
         """Return the busy percentage for each second after `start_time`."""
@@ -76,17 +86,23 @@ def summarize_run(
     """Return the figures of a job that was submitted at `start_time` and took `wall_s`.
 
     embed_busy runs from the end of warmup to the last call. It also counts per-call cost,
-    recomputation and waiting for a core, so read it together with efficiency.
+    recomputation and waiting for a core, so read it together with efficiency. Where the model is
+    the limit, lost_s is the sum of the other times and the time of the recomputed rows.
     """
     lower_bound_s = compute_lower_bound(dataset, cpu_s)
     first_call_time, last_call_time = trace.starts.min(), trace.ends.max()
     warm_time = first_call_time + _WARMUP_SHARE * (last_call_time - first_call_time)
+    ending_time = last_call_time - (warm_time - first_call_time)
     return {
         "efficiency": lower_bound_s / wall_s,
         "embed_busy": trace.compute_busy_share(warm_time, last_call_time),
         "wall_s": wall_s,
         "lost_s": wall_s - lower_bound_s,
         "startup_s": first_call_time - start_time,
+        "early_idle_s": trace.compute_idle_s(first_call_time, warm_time),
+        "middle_idle_s": trace.compute_idle_s(warm_time, ending_time),
+        "late_idle_s": trace.compute_idle_s(ending_time, last_call_time),
+        "call_excess_s": trace.compute_excess_s(),
         "finish_s": start_time + wall_s - last_call_time,
         "batch_rows": trace.row_counts.mean(),
         "recomputed": trace.row_counts.sum() / dataset.frame_count - 1,
