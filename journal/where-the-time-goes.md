@@ -129,3 +129,41 @@ Since the second table, about 300 commits have added checks, among them the comp
 
 1. What do these checks cost at the start, in bytes and in repeated rows, when hundreds of workers join a new table?
 2. Do wide workers reach the efficiency of 0.96 that workers of 2 cores miss? One machine cannot hold enough of them to exchange parts.
+
+### The third table
+
+Commit e6fda106 on 48 machines of 8 cores (AMD EPYC), seed 5401, one run of each width. The method is the same, except that the bare decoders now run before and after the job; the two limits differed by 2.4%.
+The machines' speeds ranged from 0.85 to 1.25 of their median. The longest recording had 1.9 hours.
+
+| | 192 workers of 2 cores | 48 workers of 8 cores |
+|---|---|---|
+| Recordings; hours | 1,121; 139 | 1,169; 144 |
+| **Time; limit** | **Not finished at the timeout of 280 s**; 146 s | **The same**; 150 s |
+| All valid inputs have committed | 167 s (1.14 times) | 162 s (1.08 times) |
+| *Phases: half of the machines; 90%; the last* | | |
+| First frame decoded | 3.3; 3.8; 4.0 s | 3.1; 3.5; 3.5 s |
+| Three quarters of the cores decode | 5.1; 6.1; 9.3 s | 4.5; 5.1; 9.2 s |
+| Decoding ends | 162; 165; over 280 s | 159; 160; over 280 s |
+| The models end | 160; 161; 162 s | 159; 160; 217 s |
+| The first commit | 18 s | **79 s** |
+| *Range of an input, 3.4 MB on average: median; slowest 1%* | 52; 75 ms | 52; 66 ms |
+| *Core time up to the 90%, and in parentheses from 20 to 120 s* | | |
+| Computing: decoders | 87.7% (93.5) | 92.1% (95.5) |
+| Models; supervisors; the benchmark itself | 1.1; 2.1; 0.4% (0.8; 1.7; 0.4) | 0.6; 1.0; 0.3% (0.5; 0.9; 0.3) |
+| Sending: the tunnels, writers, fetch, and the kernel outside these processes | 1.7% (1.4) | 0.9% (0.9) |
+| On disk | 0.0% | 0.0% |
+| Taken by the hosts' other tenants | 1.8% (1.6) | 1.4% (1.2) |
+| Waiting for the job to start; for parts, models or inputs; with no work left | 1.4; 2.3 (0.6); 1.5% | 1.6; 1.6 (0.7); 0.6% |
+| Bytes read; rows computed | 1.102; 1.035 times | 1.077; 1.038 times |
+| *Why the last were last:* a fault in the data | A damaged recording of 49 minutes with open GOPs | One of 98 minutes |
+
+All 4.1 million rows and 44 error entries were right, and only those two inputs' entries were missing.
+
+**What it says.** While the machines have work, the engine's own processes and idle time take 2.5 and 1.7 points. More is lost to work that is done twice, and the tail is still that of the second table:
+
+- The comparison of a new table's workers read one recording of 90 s 391 times, once per worker and table. That is 3.6% of the job's bytes. On wide workers it ran a few at a time, from 25 to 110 s, and delayed the first commit.
+- The damaged 1% of the inputs caused 1.3 and 2.1% of the bytes. On wide workers, 10 of 11 entries came in the last 8 s, after a second full attempt, and several short valid inputs were read 11 to 15 times each.
+- Workers of 2 cores reported one partition without any fault, and repeated four inputs.
+- An idle supervisor takes 2.7 to 3.2% of a core.
+
+**The limit is too generous.** The job's decoders used 99.1 and 99.5% of the bare decoders' CPU time, although they computed 3.5% more rows. The bare decoders ran for only a few seconds in new processes.
