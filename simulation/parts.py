@@ -8,7 +8,11 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
-from headrace.executor.runners.unit_ranges import plan_ranges, select_stored_ranges
+from headrace.executor.runners.unit_ranges import (
+    plan_ranges,
+    select_omitted_ranges,
+    select_stored_ranges,
+)
 from headrace.protocol.messages.executor import PartsRejected, PartStored, RunTask, SetPartScope
 from headrace.protocol.messages.parts import PartId, PartMarker, RejectedParts, SplitOptions
 from headrace.protocol.messages.segment import Segment
@@ -42,15 +46,19 @@ def queue_parts(
 ) -> Coroutine[None]:
     """Replace `row` with the parts that are not stored, and with the markers of all."""
     stores_parts = attempt_id not in task.canary_ids
-    stored_parts = _get_options(task, attempt_id).stored_parts
-    stored_ranges = select_stored_ranges(stored_parts, _DIGEST, output.source_mask)
+    options = _get_options(task, attempt_id)
     weights = np.ones(count_parts(executor, task, attempt_id, row))
+    if options.unit_shares:
+        stored_ranges = select_omitted_ranges(options.unit_shares, len(weights), output.source_mask)
+    else:
+        stored_ranges = select_stored_ranges(options.stored_parts, _DIGEST, output.source_mask)
     output.set_requeue_offset(row.stage_index - executor.stage_index)
     for start, stop, is_stored, table_mask in plan_ranges(
         weights, stored_ranges, output.source_mask
     ):
         output.table_mask = table_mask
-        assert stores_parts or not is_stored, f"parts: canary {attempt_id} has a stored part"
+        is_replay = attempt_id in task.replay_ids
+        assert not (is_replay and is_stored), f"parts: replay {attempt_id} has a stored part"
         first_index = None if is_stored else output.next_index
         if not is_stored:
             yield from output.append_row(row._replace(part_index=start), _PART_ROW_BYTES)

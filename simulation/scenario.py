@@ -117,6 +117,7 @@ class Scenario:
         for index, stage in enumerate(self.stages[:-1]):
             is_expanded = self.tree.is_expanded(index)
             is_retried = is_expanded and not (stage.is_ordered or stage.kind == "fetch")
+            is_retried |= stage.is_splittable
             self.stages[index] = replace(stage, is_retried=is_retried)
 
     def apply_stage(self, row: Row) -> list[Row]:

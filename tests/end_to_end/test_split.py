@@ -1,5 +1,7 @@
 """`flat_map(split=)` and the parts of a decoder give the rows of the unsplit input."""
 
+import gc
+
 import numpy as np
 import pytest
 
@@ -107,6 +109,58 @@ def test_split_rows_that_exceed_the_budget_run_in_their_executor(
     rows, _ = run_pipeline(source.flat_map(parse_lines, split=split_lines))
 
     assert list_column(rows) == {"lines": list(range(40))}
+
+
+def test_split_rows_that_refer_to_one_file_hold_no_open_files(run_pipeline, tmp_path):
+    def split_records(row):
+        yield from ({"data": row["data"], "index": index} for index in range(250))
+        file_count = sum(type(item) is type(row["data"]) for item in gc.get_objects())
+        assert file_count < 50
+
+    def read_record(row):
+        row["data"].seek(row["index"])
+        yield {"index": row["data"].read(1)[0]}
+
+    (path := tmp_path / "records").write_bytes(bytes(range(250)))
+    source = hr.from_items([{"input_id": "records", "uri": str(path)}]).fetch(mode="file")
+    rows, errors = run_pipeline(source.flat_map(read_record, split=split_records))
+
+    assert not errors
+    assert list_column(rows) == {"records": list(range(250))}
+
+
+@pytest.mark.parametrize("fetches_file", [False, True])
+@pytest.mark.parametrize("is_class", [False, True])
+def test_transient_error_repeats_only_its_call(run_pipeline, tmp_path, fetches_file, is_class):
+    def log_call(name):
+        with (tmp_path / name).open("a") as file:
+            file.write("x")
+            return file.tell()
+
+    def split_requests(row):
+        log_call(f"split-{row['input_id']}")
+        return split_range(row, step=1)
+
+    def send_request(row):
+        head = row["data"].read(4) if fetches_file else b"head"
+        if row["start"] % 10 == 5 and log_call(f"request-{row['start']}") == 1:
+            raise ConnectionError("the service is busy")
+        yield {"index": row["start"], "head": head}
+
+    class RequestSender:
+        def __call__(self, row):
+            return send_request(row)
+
+    (path := tmp_path / "input").write_text("head and tail")
+    source = hr.from_items([{"input_id": "long", "uri": str(path), "start": 0, "stop": 400}])
+    source = source.fetch(mode="file") if fetches_file else source
+    function = RequestSender if is_class else send_request
+    rows, errors = run_pipeline(source.flat_map(function, split=split_requests))
+
+    assert not errors
+    assert rows == {"long": [{"index": index, "head": b"head"} for index in range(400)]}
+    # Each attempt calls `split_requests`, and 40 calls fail.
+    assert (tmp_path / "split-long").stat().st_size < 10
 
 
 def test_exception_in_split_fails_only_its_input(run_pipeline):

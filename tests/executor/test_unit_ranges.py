@@ -1,10 +1,16 @@
 from itertools import pairwise
 
 import numpy as np
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from headrace.executor.runners.unit_ranges import UnitRange, plan_ranges, select_stored_ranges
+from headrace.executor.runners.unit_ranges import (
+    UnitRange,
+    plan_ranges,
+    select_omitted_ranges,
+    select_stored_ranges,
+)
 from headrace.protocol.messages.parts import PartId
 from headrace.protocol.stage_tree import iterate_tables
 
@@ -35,3 +41,24 @@ def test_units_that_two_tables_lack_are_computed_once():
 
     computed = [item for item in ranges if not item.is_stored]
     assert computed == [UnitRange(2, 4, table_mask=0b10), UnitRange(4, 6, table_mask=0b11)]
+
+
+def list_selected_units(unit_shares, unit_count):
+    omitted = select_omitted_ranges(unit_shares, unit_count, 1)
+    ranges = plan_ranges(np.ones(unit_count), omitted)
+    return [unit for item in ranges if not item.is_stored for unit in range(item.start, item.stop)]
+
+
+@pytest.mark.parametrize("unit_count", [1, 2, 7, 100])
+@pytest.mark.parametrize("slice_count", [2, 8, 64])
+def test_slices_of_a_canary_have_each_unit_once(unit_count, slice_count):
+    slices = [((index / slice_count, (index + 1) / slice_count),) for index in range(slice_count)]
+
+    units = [unit for shares in slices for unit in list_selected_units(shares, unit_count)]
+
+    assert units == list(range(unit_count))
+
+
+@pytest.mark.parametrize(("unit_count", "expected"), [(1, [0]), (2, [0, 1]), (100, [0, 50, 99])])
+def test_sample_of_a_canary_has_one_unit_for_each_share(unit_count, expected):
+    assert list_selected_units(((0.0, 0.0), (1.0, 1.0), (0.5, 0.5)), unit_count) == expected

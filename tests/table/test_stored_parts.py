@@ -93,6 +93,20 @@ def store_parts(factory, records_by_index, **options):
     first.writer.discard_attempts([1])
 
 
+def test_failed_attempt_stores_its_whole_parts_before_they_are_due(factory, monkeypatch):
+    monkeypatch.setattr(part_cache, "STORE_INTERVAL_S", 1e9)
+    driver = PartDriver(factory)
+    for index in (0, 1, 3):
+        driver.add_part(index, build_rows(index))
+    driver.add_rows(2, build_rows(2), subpath=(0,))
+    driver.add_marker(2)
+
+    driver.writer.discard_attempts([1], stores_parts=True)
+
+    parts = [driver.wait_for_event(PartStored).part for _ in range(2)]
+    assert sorted((part.start, part.stop) for part in parts) == [(0, 2), (3, 4)]
+
+
 def list_ranges(factory):
     return sorted((i.part.start, i.part.stop) for i in list_parts(TableStore(factory.table_uri)))
 

@@ -96,8 +96,16 @@ class StageChain:
         repeat_function = process.repeat_call if process else function
         if stage.kind == "flat_map":
             begin_step = functools.partial(self._begin_step, index)
+            record_count = self._record_held_count if stage.is_splittable else lambda _: None
             function, repeat_function = (
-                functools.partial(start_generator, item, budget, begin_step)
+                functools.partial(
+                    start_generator,
+                    item,
+                    budget,
+                    begin_step,
+                    record_yield_count=record_count,
+                    is_splittable=stage.is_splittable,
+                )
                 for item in (function, repeat_function)
             )
         self._functions[index] = RetryingFunction(
@@ -108,6 +116,10 @@ class StageChain:
             repeat_function=repeat_function,
             prepare_call=process.prepare_call if process else lambda _: True,
         ).call_function
+
+    def _record_held_count(self, yield_count: int) -> None:
+        if self.record_yield_count:
+            self.record_yield_count(yield_count)
 
     def _begin_step(self, index: int) -> None:
         self._report_step(index)

@@ -81,7 +81,10 @@ class MergedPipelines:
             if spec.is_splittable and (table_mask := tree.find_ordered_tables(index)):
                 has_parts = table_mask != tree.get_table_mask(index)
                 spec = replace(
-                    spec, is_splittable=has_parts, ordered_table_mask=table_mask * has_parts
+                    spec,
+                    is_splittable=has_parts,
+                    is_retried=spec.is_retried and has_parts,
+                    ordered_table_mask=table_mask * has_parts,
                 )
             children = [specs[child_index] for child_index in self.tree.list_children(index)]
             is_fork = len(children) > 1 and any(child.is_fusible for child in children)
@@ -198,9 +201,8 @@ class MergedPipelines:
             ragged_columns=stage.ragged_columns,
             timeout_s=stage.timeout_s,
             is_ordered=stage.is_stateful and is_expanded,
-            is_retried=is_expanded
-            and stage.method_name in _RETRIED_KINDS
-            and not stage.is_stateful,
+            is_retried=stage.method_name in _RETRIED_KINDS
+            and (not stage.is_stateful if is_expanded else has_split),
             is_grouped=stage.is_grouped,
             observes_files=stage.factory is not None and not stage.is_built_in,
             volatile_files=tuple(shared_patterns),

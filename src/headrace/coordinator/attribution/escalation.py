@@ -19,7 +19,7 @@ from headrace.coordinator.attribution.evidence import StageEvidence
 from headrace.coordinator.attribution.isolation import SuspectLeases
 from headrace.coordinator.attribution.records import FailureRecord, PolicyContext
 from headrace.protocol.messages.control import AttemptOptions, AttemptRole
-from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.job import StageSpec, WorkerSpec
 from headrace.units import format_size
 
 # One worker starts this many inputs of a round at once. The others are leased like new inputs.
@@ -57,7 +57,7 @@ class Escalation:
         """Run the waiting inputs at `positions` again, on the worker unless they need their own."""
         context, spec = self._context, stage.spec
         roles: dict[AttemptRole, list[int]] = {"probe": [], "isolated": [], "urgent": []}
-        is_blocking, spread = not (spec.is_async or spec.is_retried), []
+        is_blocking, spread = not (spec.is_async or _is_expanded(spec)), []
         for position in positions:
             record = context.records[position]
             kind = record.report.failure.kind
@@ -102,7 +102,7 @@ class Escalation:
             timeout_s = stage.grant_timeout(record, time_s) if spec.is_retried else 0.0
             groups[timeout_s, record.row_barriers, record.report.failure.kind].add(position)
         for (timeout_s, row_barriers, kind), group in groups.items():
-            is_hanging = kind == "timeout" and role == "probe" and not spec.is_retried
+            is_hanging = kind == "timeout" and role == "probe" and not _is_expanded(spec)
             options = AttemptOptions(
                 timeout_s,
                 row_barriers=row_barriers,
@@ -201,6 +201,11 @@ class Escalation:
         for subset in (self._oversized, self.suspects.killed, *self._deferred.values()):
             subset -= positions
         self.deaths.forget_shared_losses(positions)
+
+
+def _is_expanded(spec: StageSpec) -> bool:
+    """Return whether the stage repeats its calls in place, and gets its rows from a flat_map."""
+    return spec.is_retried and not spec.is_splittable
 
 
 def _needs_own_batch(stage: StageEvidence, record: FailureRecord) -> bool:

@@ -14,7 +14,12 @@ from headrace.coordinator.attribution.summaries import (
     SummarizedInputs,
     summarize_failures,
 )
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput
+from headrace.protocol.messages.failure import (
+    MIN_OUTAGE_TIMEOUT_S,
+    OUTAGE_TIMEOUT_S,
+    FailedInput,
+    Failure,
+)
 
 _MIN_FAILURE_COUNT = 2
 # Among this many failed inputs, some succeed in the next round if errors are transient. While there
@@ -175,10 +180,31 @@ class StageEvidence:
         else:
             self._proven.add(position)
 
+    def discount_failures(self, record: FailureRecord, kept_count: int) -> None:
+        """Remove all but the last `kept_count` counted failures, unless the input is at fault."""
+        position, counted = record.report.position, record.list_counted(self.spec.name)
+        removed = [i for i in counted[: len(counted) - kept_count] if i.failure.kind != "invalid"]
+        if not removed:
+            return
+        record.counted = tuple(item for item in record.counted if item not in removed)
+        if position in self._proven or position in self._closing:
+            self._proven.discard(position)
+            self._closing.discard(position)
+            self.waiting.add(position)
+
     def needs_one_failure(self, record: FailureRecord) -> bool:
         """Return whether one more failure like the latest counted one is enough for an entry."""
         counted = record.list_counted(self.spec.name)
         return self._has_enough_failures(counted + counted[-1:])
+
+    def may_decide(self, record: FailureRecord, failure: Failure, time_s: float) -> bool:
+        """Return whether counting `failure` could give an entry without a further attempt."""
+        first_s = record.find_first_failure_time(self.spec.name)
+        is_early = failure.may_be_temporary and time_s < first_s + MIN_OUTAGE_TIMEOUT_S
+        if is_early and failure.kind == "error":
+            return False
+        item = CountedFailure(failure, time_s, time_s)
+        return self._has_enough_failures([*record.list_counted(self.spec.name), item])
 
     def grant_timeout(self, record: FailureRecord, time_s: float) -> float:
         """Return the `AttemptOptions.retry_timeout_s` of the next attempt, which is usually 0.

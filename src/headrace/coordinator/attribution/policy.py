@@ -99,9 +99,22 @@ class FailurePolicy:
         self.escalation.suspects.update_suspects()
 
     def record_progress(self, position: int) -> None:
-        """Forget the losses of an input whose stored parts have passed its earlier attempts."""
+        """Forget the losses and failures of an input whose stored parts have passed its attempts.
+
+        Without a running attempt, the parts are those of the attempt that has failed last.
+        """
+        context = self._context
+        context.advanced.add(position)
         self.escalation.deaths.record_progress(position)
         self.escalation.suspects.update_suspects()
+        if position in context.held:
+            record = context.records[position]
+            record.superseded_count = record.attempt_count
+            for stage in self._stages:
+                if position in stage.inputs.held:
+                    stage.discount_failures(
+                        record, keeps_latest=position not in context.leases.leased
+                    )
 
     def record_bundle(self, bundle: Bundle, time_s: float) -> None:
         table_index, write_index = bundle.table_index, self._tree.write_index
@@ -126,6 +139,7 @@ class FailurePolicy:
     def forget_positions(self, positions: BitMap) -> None:
         """Clear inputs that have an outcome."""
         self.escalation.deaths.clear_losses(positions)
+        self._context.advanced -= positions
         leases = self._context.leases
         if leases.exclusive.intersect(positions):
             leases.set_exclusive(leases.exclusive - positions)

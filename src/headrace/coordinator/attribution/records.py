@@ -42,6 +42,8 @@ class FailureRecord(Struct, gc=False):
     # Its latest failure.
     report: FailedInput
     attempt_count: int = 0
+    # How many of those attempts preceded the latest progress of its stored parts.
+    superseded_count: int = 0
     # The worker that ran the stage in each failed attempt.
     failed_ids: tuple[str, ...] = ()
     # The `row_key` of each.
@@ -144,6 +146,8 @@ class PolicyContext:
     recorded: BitMap = field(default_factory=BitMap)
     # Those of them whose failures await checks.
     held: BitMap = field(default_factory=BitMap)
+    # The inputs without an outcome whose first unit is stored.
+    advanced: BitMap = field(default_factory=BitMap)
     # The records that are due an error entry.
     rejected: list[FailureRecord] = field(default_factory=list)
     # Why each worker that is due to be excluded for a while is, by worker id.

@@ -9,12 +9,14 @@ import math
 from collections import Counter, deque
 from functools import partial
 from itertools import chain
+from typing import NamedTuple
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
 from headrace.coordinator.attribution.canaries import CanarySearch
+from headrace.coordinator.attribution.coverage import Check, CheckCoverage
 from headrace.coordinator.attribution.escalation import Escalation
 from headrace.coordinator.attribution.evidence import StageEvidence
 from headrace.coordinator.attribution.records import CountedFailure, FailureRecord, PolicyContext
@@ -46,6 +48,14 @@ _MAX_ATTEMPT_COUNT = 1000
 _MISSING_ERROR_TYPES = {ObjectNotFoundError.__name__, FileNotFoundError.__name__}
 
 
+class _CheckRoute(NamedTuple):
+    """The worker on which a check runs the stage, and the one that holds its canaries."""
+
+    worker_id: str
+    holder_id: str
+    options: AttemptOptions
+
+
 class StageRounds:
     """The stage at `index`, for the tables of `table_mask`. The write stage has one per table."""
 
@@ -72,6 +82,9 @@ class StageRounds:
         # gets all rows of each attempt.
         needs_later = any(stage.is_ordered for stage in later)
         self._last_index = None if self._may_be_skipped or needs_later else index
+        self._coverage = CheckCoverage(
+            has_parts=any(stage.is_splittable for stage in (*earlier, self.spec))
+        )
         # Whether the stage has worked in this run, and some input has been committed.
         self._is_proven = False
         # From when the probes are exhausted until a commit: the inputs that need no canary.
@@ -158,7 +171,7 @@ class StageRounds:
         position, failure = report.position, report.failure
         self.inputs.hold_input(report)
         is_retry = bool(context.select_retries(BitMap([position])))
-        is_hopeless = record.attempt_count > _MAX_ATTEMPT_COUNT
+        is_hopeless = record.attempt_count - record.superseded_count > _MAX_ATTEMPT_COUNT
         if is_hopeless and not (is_retry or context.is_watching):
             self._fault = (
                 f"input {report.input_id!r} has failed {_MAX_ATTEMPT_COUNT} times in stage "
@@ -208,6 +221,13 @@ class StageRounds:
             if self.inputs.get_quota_timeout(time_s):  # A canary would use up several windows.
                 self._set_state("closed", time_s)
                 self._immediate |= self.inputs.waiting
+
+    def discount_failures(self, record: FailureRecord, *, keeps_latest: bool) -> None:
+        """Forget the failures of an input that has since got beyond its first missing unit."""
+        position, is_unchecked = record.report.position, False
+        if keeps_latest:
+            is_unchecked = any(item[1] == position for item in self._unchecked)
+        self.inputs.discount_failures(record, kept_count=int(keeps_latest and not is_unchecked))
 
     def record_row_count(self, worker_id: str, row_count: int, time_s: float) -> None:
         """Record how many rows the stage has emitted on a worker in this run."""
@@ -274,7 +294,7 @@ class StageRounds:
         outstanding = context.leases.outstanding.copy()
         self._exempt = context.select_retries(outstanding) if has_only_retries else outstanding
         self._set_state("closed", time_s)
-        self._resolve_failures(self._check_count, is_stage_up=False)
+        self._resolve_failures(Check(self._check_count), is_stage_up=False)
         for position in self.inputs.waiting.copy():
             self._count_without_check(context.records[position], time_s)
         return None
@@ -337,7 +357,11 @@ class StageRounds:
     def _is_check_due(self, time_s: float) -> bool:
         context, leases = self._context, self._context.leases
         # A worker may be stalled, so a check that takes long is joined by another.
-        running_until_s = max(self._check_times_s.values(), default=-math.inf) + MAX_BACKOFF_S
+        # Canaries may also be long, so the intervals double.
+        running_until_s = -math.inf
+        if start_times_s := self._check_times_s.values():
+            latest_s = max(start_times_s)
+            running_until_s = latest_s + max(MAX_BACKOFF_S, latest_s - min(start_times_s))
         running_until_s += self.inputs.get_quota_timeout(time_s)
         if time_s < max(self.breaker.next_check_s, running_until_s):
             return False
@@ -400,31 +424,79 @@ class StageRounds:
         timeout_s = self.inputs.get_quota_timeout(time_s)
         options = replace(options, retry_timeout_s=timeout_s, last_stage_index=self._last_index)
         self._unchecked_ids.discard(worker_id)
-        search, table_mask = self._search, self.inputs.canaries.table_mask
-        finish_check = partial(self._finish_check, search, worker_id, holder_id, self._check_count)
-        self._check_count += 1
         self._check_times_s[worker_id] = time_s
         # One canary shows that an outage has ended, and more would use up a quota.
         count = 1 if self.breaker.state == "open" or timeout_s else _CANARY_COUNT
-        if self._runs_canaries and (positions := search.select_canaries(count)):
-            context.canaries.lease_canaries(
-                holder_id, positions, table_mask, finish_check, options=options
-            )
+        route, table = _CheckRoute(worker_id, holder_id, options), self.inputs.canaries
+        check = Check(self._check_count, table.table_mask)
+        self._check_count += 1
+        if self._runs_canaries and (positions := self._search.select_canaries(count)):
+            check = self._coverage.plan_check(check.index, table, positions, self._may_sample)
+            self._lease_canaries(route, check)
         else:
-            finish_check({}, time_s)
+            self._finish_check(route, check, {}, time_s)
+
+    def _may_sample(self) -> bool:
+        """A refusal of any canary may have come from a call that only some units make."""
+        if self.breaker.state != "closed" or self.inputs.is_throttled:
+            return False
+        return not any(self._needs_whole_check(*item[1:]) for item in self._unchecked)
+
+    def _needs_whole_check(self, position: int, failure: Failure, time_s: float) -> bool:
+        """Return whether the failure could give an entry, and an outage that samples miss cause it.
+
+        That is so if the stage uses a service, or has raised only after the first part of the
+        input. All units of a built-in decoder make the same calls.
+        """
+        context = self._context
+        may_use_service = failure.may_be_outage and not failure.is_cpu_bound
+        is_late_error = failure.kind == "error" and position in context.advanced
+        return (
+            (may_use_service or is_late_error)
+            and not self.spec.is_deterministic
+            and position in context.records
+            and self.inputs.may_decide(context.records[position], failure, time_s)
+        )
+
+    def _lease_canaries(self, route: _CheckRoute, check: Check) -> None:
+        self._context.canaries.lease_canaries(
+            route.holder_id,
+            check.positions,
+            check.table_mask,
+            partial(self._handle_results, route, check),
+            options=replace(route.options, unit_shares=self._coverage.select_units(check)),
+        )
+
+    def _is_usable(self, route: _CheckRoute) -> bool:
+        context = self._context
+        has_host = route.worker_id in context.hosts.membership.workers
+        return has_host and context.scheduler.accepts_inputs(route.holder_id)
+
+    def _handle_results(
+        self, route: _CheckRoute, check: Check, results: dict[int, CanaryResult], time_s: float
+    ) -> None:
+        """Run the next slice of the canaries, or finish the check unless its sample is useless."""
+        is_usable, is_refused = self._is_usable(route), any(map(self._is_refusal, results.values()))
+        if is_usable and not is_refused and check.advance_slice(results):
+            self._lease_canaries(route, check)
+            return
+        results = check.merge_results(results)
+        has_reached = is_refused or any(map(self._has_passed, results.values()))
+        if not is_usable or (not has_reached and "lost" in results.values()):
+            self._coverage.record_loss(check)
+        else:
+            self._coverage.record_result(check, has_reached=has_reached)
+            if check.is_sampled and not has_reached:
+                del self._check_times_s[route.worker_id]
+                return
+        self._finish_check(route, check, results, time_s)
 
     def _finish_check(
-        self,
-        search: CanarySearch,
-        worker_id: str,
-        holder_id: str,
-        check_index: int,
-        results: dict[int, CanaryResult],
-        time_s: float,
+        self, route: _CheckRoute, check: Check, results: dict[int, CanaryResult], time_s: float
     ) -> None:
+        search, (worker_id, holder_id, _) = self._searches[check.table_mask], route
         context, breaker, start_s = self._context, self.breaker, self._check_times_s.pop(worker_id)
-        is_host_lost = worker_id not in context.hosts.membership.workers
-        if is_host_lost or not context.scheduler.accepts_inputs(holder_id):
+        if not self._is_usable(route):
             return
         for position, result in results.items():
             if result != "lost":
@@ -442,7 +514,7 @@ class StageRounds:
         self._is_proven |= has_succeeded and bool(self.inputs.canaries.outputs)
         # If no canary shows the state of the stage, the calls of other rows do.
         state = canary_state or ("closed" if has_new_success and self._is_proven else None)
-        self._resolve_failures(check_index, is_stage_up=state in ("closed", "half_open"))
+        self._resolve_failures(check, is_stage_up=state in ("closed", "half_open"))
         is_refusing = len(self._refused) >= min(len(self.inputs.held), _REFUSED_COUNT)
         if state == "open" or (state is None and is_refusing):
             # A timeout, or a check that finishes after a later one, may be from the last outage.
@@ -550,12 +622,16 @@ class StageRounds:
             and result.error_type in self._error_types
         )
 
-    def _resolve_failures(self, check_index: int, *, is_stage_up: bool) -> None:
+    def _resolve_failures(self, check: Check, *, is_stage_up: bool) -> None:
         """Count the failures before a check that no executor, worker or outage can have caused."""
         inputs, success_times_s = self.inputs, self.breaker.success_times_s
-        while self._unchecked and self._unchecked[0][0] <= check_index:
-            _, position, failure, time_s = self._unchecked.popleft()
+        remaining = []
+        while self._unchecked and self._unchecked[0][0] <= check.index:
+            _, position, failure, time_s = item = self._unchecked.popleft()
             if (record := self._context.records.get(position)) is None:
+                continue
+            if check.is_sampled and is_stage_up and self._needs_whole_check(*item[1:]):
+                remaining.append(item)
                 continue
             call_s = self.spec.timeout_s if failure.kind == "timeout" else 0.0
             counted = record.list_counted(failure.stage)
@@ -576,6 +652,7 @@ class StageRounds:
                 if call_s and is_stage_up and not failure.is_executor_healthy:
                     record.hang_start_s = time_s - call_s
                 inputs.waiting.add(position)
+        self._unchecked.extendleft(reversed(remaining))
 
     def _set_state(self, state: CircuitState, time_s: float) -> None:
         context, name, previous_state = self._context, self.spec.name, self.breaker.state

@@ -21,6 +21,7 @@ from headrace.executor.failures.classification import may_be_transient
 from headrace.executor.state_checks.isolation import isolate_row
 from headrace.protocol.messages.executor import RunTask
 from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.storage.reader import is_object_file
 from headrace.units import KIB, MIB
 
 T = TypeVar("T")
@@ -89,7 +90,7 @@ class RetryBudget:
         self._random = random or Random()
         # The largest row that is copied for an input that has already had to start again.
         self.max_copy_bytes = max_copy_bytes
-        self.is_retry = False
+        self.is_retry = self.has_replay = False
         # Whether a failure is so likely that rows are copied for a retry, whatever that costs.
         self.expects_failures = False
         self._get_attempt_id = get_attempt_id
@@ -99,7 +100,7 @@ class RetryBudget:
         self._timeouts_s: dict[int, float] = {}
 
     def begin_task(self, task: RunTask) -> None:
-        self.is_retry = task.is_retry
+        self.is_retry, self.has_replay = task.is_retry, bool(task.replay_ids)
         self.expects_failures = task.is_retry or task.has_transient_errors
         self._timeouts_s.update(task.retry_timeouts_s or {})
         while len(self._timeouts_s) > _MAX_TIMEOUT_COUNT:
@@ -280,9 +281,9 @@ class RetryingFunction:
 class HeldRows(deque[Any]):
     """The first rows of a generator. Its call can be repeated until they are passed on."""
 
-    def __init__(self, budget: RetryBudget) -> None:
+    def __init__(self, budget: RetryBudget, *, may_hold: bool = True) -> None:
         super().__init__()
-        self._free_bytes = _MAX_COPIED_ROW_BYTES if budget.is_retry else 0.0
+        self._free_bytes = _MAX_COPIED_ROW_BYTES if budget.is_retry and may_hold else 0.0
 
     def hold_row(self, row: Any) -> bool:
         """Add a copy of `row` and return True, if there is room. Usually there is none."""
@@ -296,17 +297,28 @@ class HeldRows(deque[Any]):
 
 
 def start_generator(
-    function: Callable[[Row], Any], budget: RetryBudget, begin_step: Callable[[], None], row: Row
+    function: Callable[[Row], Any],
+    budget: RetryBudget,
+    begin_step: Callable[[], None],
+    row: Row,
+    record_yield_count: Callable[[int], None] = lambda _: None,
+    *,
+    is_splittable: bool = False,
 ) -> Any:
-    """Call a flat_map function, and run it for as long as its rows can be held."""
+    """Call a flat_map function, and run it for as long as its rows can be held.
+
+    A part can take long, and a worker's check waits for its first rows, so a replay holds none.
+    """
+    record_yield_count(0)
     rows = function(row)
     if not isinstance(rows, Iterator):
         return rows
-    held_rows = HeldRows(budget)
+    held_rows = HeldRows(budget, may_hold=not (is_splittable and budget.has_replay))
     for output_row in rows:
         if not held_rows.hold_row(output_row):
             held_rows.append(output_row)
             break
+        record_yield_count(len(held_rows))
         begin_step()
     return _resume_generator(held_rows, rows)
 
@@ -333,9 +345,9 @@ def _is_immutable(row: Row) -> bool:
 
 
 def _estimate_size(value: object, max_depth: int = 2) -> float:
-    """Return about the bytes that a copy of `value` takes. A file cannot be copied."""
+    """Return about the bytes that a copy of `value` takes. Only an object file can be copied."""
     if isinstance(value, io.IOBase):
-        return math.inf
+        return 0 if is_object_file(value) else math.inf
     if max_depth and isinstance(value, dict | list | tuple):
         items = value.values() if isinstance(value, dict) else value
         return sum([_estimate_size(item, max_depth - 1) for item in items])

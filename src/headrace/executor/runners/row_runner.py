@@ -174,7 +174,8 @@ class RowRunner:
             self._context.status.set_row_key(row_index)
         else:
             self._context.row_tracker.begin_row(self._attempt_id, row.values())
-            if not self._context.config.stages[0].is_splittable:  # Split rows are not counted.
+            # A row of `split=` has the same index in every attempt, unlike a decoder's part.
+            if self._instances[0].split or not self._context.config.stages[0].is_splittable:
                 self._row_offset = row_index
         self._chain.has_repeated_call = False
         return row

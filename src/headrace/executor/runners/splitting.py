@@ -14,16 +14,17 @@ import math
 import os
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from itertools import chain, islice
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from headrace.batch.columns import Row, count_rows, iterate_rows
-from headrace.batch.layout import encode_record
+from headrace.batch.layout import decode_records, encode_record
 from headrace.batch.splits import RowSplit
 from headrace.executor.instances import StageInstance
 from headrace.executor.process.context import ExecutorContext
@@ -40,6 +41,7 @@ from headrace.executor.runners.unit_ranges import (
     UnitRange,
     fill_gaps,
     plan_ranges,
+    select_omitted_ranges,
     select_stored_ranges,
 )
 from headrace.executor.stages import Rows, validate_row, validate_rows
@@ -63,6 +65,10 @@ _SPLIT_BUDGET_DIVISOR = 32
 _ROW_OVERHEAD_BYTES = 256
 # A marker in one pass costs no decoding, so there are this many in the time of a part.
 _MARKERS_PER_PART = 4
+# A canary that needs only single units of one pass ends after this many records.
+_SAMPLED_RECORD_COUNT = 16
+# Its multiples are spread evenly over the shares from 0 to 1, whatever their number.
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
 def compute_weights(split: RowSplit, part_rows: int) -> NDArray[Any]:
@@ -103,6 +109,25 @@ class RowDigest:
     def format_digest(self, input_version: int) -> str:
         """The rows need not show a new `input_version`, as when a stage opens the URI itself."""
         return hashlib.sha256(self._hash.digest() + input_version.to_bytes(8)).hexdigest()[:32]
+
+
+class _EncodedRows:
+    """Rows that occupy only their encoded size. A decoded file, for example, has a buffer."""
+
+    def __init__(self) -> None:
+        self._buffers: list[bytearray] = []
+
+    def __len__(self) -> int:
+        return len(self._buffers)
+
+    def append_row(self, row: Row) -> None:
+        encoded = encode_record(row)
+        self._buffers.append(bytearray(encoded.size_bytes))
+        encoded.write_to(memoryview(self._buffers[-1]), 0)
+
+    def decode_rows(self, start: int = 0, stop: int | None = None) -> Rows:
+        for buffer in self._buffers[start:stop]:
+            yield from decode_records(memoryview(buffer), copy=True)
 
 
 def _try_digest_row(kind: str, row: Row) -> RowDigest | None:
@@ -156,6 +181,8 @@ class InputSplitter:
         self._task = RunTask(0, [], 0)
         self._options = SplitOptions()
         self._is_whole_input = self._stores_parts = self._is_dry_run = False
+        # The segment is a canary's input, of which this attempt has any slice but the last.
+        self._is_early_slice = False
         self._row_count = 0
         self._table_mask = 1
 
@@ -180,6 +207,11 @@ class InputSplitter:
         is_canary = segment.attempt_id in task.canary_ids and not self._options.replay_role
         is_discarded = is_dry_run or is_canary
         has_parts = bool(self._table_mask & ~self._stage.ordered_table_mask)
+        self._is_early_slice = self._is_whole_input and any(
+            start < stop < 1 for start, stop in self._options.unit_shares
+        )
+        if is_dry_run or not self._is_whole_input or (is_canary and self._is_ordered):
+            self._options = replace(self._options, stored_parts=(), unit_shares=())
         self._stores_parts = self._is_whole_input and has_parts and not is_discarded
 
     def transform_rows(self, rows: Rows) -> Rows:
@@ -198,7 +230,7 @@ class InputSplitter:
         if self._instance.split is not None:
             is_splittable = self._is_whole_input and not self._options.is_unsplit
             is_splittable &= self._stores_parts or not self._is_ordered
-            return self._call_split_function(row) if is_splittable else self._run_rows([row])
+            return self._call_split_function(row) if is_splittable else self._run_unsplit([row])
         decoder: Any = self._instance.function
         units = None if self._is_whole_input else pop_part_units(row)
         # A subclass that only inherits the method may compute its rows from all earlier ones.
@@ -211,7 +243,9 @@ class InputSplitter:
                 return self._run_part(row, units)
         if self._stage.is_deterministic and self._stores_parts:
             return self._resume_pass(row)
-        return self._run_rows([row])
+        if self._stage.is_deterministic and self._options.unit_shares:
+            return self._sample_pass(row)
+        return self._run_unsplit([row])
 
     def _run_part(self, part: Row, units: PartUnits | None) -> Rows:
         """Yield the output of `part`, until its remaining units are queued for other executors."""
@@ -248,38 +282,44 @@ class InputSplitter:
     def _run_rows(self, rows: list[Row]) -> Rows:
         return self._run_stage(rows.pop() for _ in range(len(rows)))
 
+    def _run_unsplit(self, rows: list[Row]) -> Rows:
+        """An input without parts is one unit, which belongs to a canary's last slice."""
+        return iter(()) if self._is_early_slice else self._run_rows(rows)
+
     def _begin_step(self) -> None:
         self._context.status.begin_step(self._offset)
         self._instance.activate_classes()
 
     def _call_split_function(self, row: Row) -> Rows:
         """The stage never gets `row` afterwards, since `split` may have changed its values."""
-        rows, digest = [], RowDigest(f"{self._options.replay_role}split {_read_file_stamp(row)}")
+        digest = RowDigest(f"{self._options.replay_role}split {_read_file_stamp(row)}")
         split_rows = self._iterate_split_rows(row)
         first_rows = list(islice(split_rows, 2))
         if len(first_rows) < 2:
-            return self._run_rows(first_rows)
+            return self._run_unsplit(first_rows)
         limit_bytes = self._context.config.budget_bytes // _SPLIT_BUDGET_DIVISOR
-        for split_row in chain(first_rows, split_rows):
-            rows.append(split_row)
+        rows, split_rows = _EncodedRows(), chain(first_rows, split_rows)
+        for split_row in split_rows:
             digest.add_row(split_row)
             if digest.size_bytes > limit_bytes:
                 self._warn_of_large_rows(limit_bytes)
-                return self._run_stage(chain(rows, first_rows[len(rows) :], split_rows))
+                all_rows = chain(rows.decode_rows(), [split_row], split_rows)
+                return iter(()) if self._is_early_slice else self._run_stage(all_rows)
+            rows.append_row(split_row)
         text = digest.format_digest(self._options.input_version)
         ranges = self._plan_ranges(np.ones(len(rows)), text)
         if self._is_ordered:
             return self._run_parts(ranges, rows, text)
-        self._queue_parts(ranges, lambda start, stop: rows[start:stop], text)
+        self._queue_parts(ranges, rows.decode_rows, text)
         return iter(())
 
-    def _run_parts(self, ranges: list[UnitRange], rows: list[Row], digest: str) -> Rows:
+    def _run_parts(self, ranges: list[UnitRange], rows: _EncodedRows, digest: str) -> Rows:
         """Yield the output of `rows` in order, with a marker after each range."""
         for start, stop, is_stored, table_mask in ranges:
             self._output.select_tables(table_mask)
             first_index = None if is_stored else self._output.next_index
             if not is_stored:
-                yield from self._run_stage(iter(rows[start:stop]))
+                yield from self._run_stage(rows.decode_rows(start, stop))
             self._output.append_marker(PartMarker(digest, start, stop, first_index))
 
     def _iterate_split_rows(self, row: Row) -> Iterator[Row]:
@@ -307,7 +347,8 @@ class InputSplitter:
             return [build_part_row(split, start, stop, units)]
 
         weights = compute_weights(split, self._part_rows)
-        is_long = self._is_whole_input and (weights.sum() > 1.5 or self._options.stored_parts)
+        is_partial = self._options.stored_parts or self._options.unit_shares
+        is_long = self._is_whole_input and (weights.sum() > 1.5 or is_partial)
         part_count = min(self._task.min_part_count, int(sum(split.costs_s) / _MIN_PART_COST_S))
         kind = f"{self._options.replay_role}units"
         has_markers = is_long or (self._stores_parts and weights.sum() * PART_S > MARKER_INTERVAL_S)
@@ -323,21 +364,25 @@ class InputSplitter:
             if ranges != [UnitRange(0, unit_count, table_mask=self._table_mask)]:
                 self._queue_parts(ranges, build_rows, text, parts_append_markers=True)
                 return []
-        return build_rows(0, unit_count) if self._is_whole_input and not is_long else None
+        is_one_part = self._is_whole_input and (not is_long or self._options.unit_shares)
+        return build_rows(0, unit_count) if is_one_part else None
 
     def _select_stored_ranges(self, digest: str) -> list[UnitRange]:
-        parts = self._options.stored_parts * self._stores_parts
         return select_stored_ranges(
-            parts, digest, self._table_mask & ~self._stage.ordered_table_mask
+            self._options.stored_parts, digest, self._table_mask & ~self._stage.ordered_table_mask
         )
 
     def _plan_ranges(self, weights: NDArray[Any], digest: str) -> list[UnitRange]:
-        return plan_ranges(weights, self._select_stored_ranges(digest), self._table_mask)
+        if unit_shares := self._options.unit_shares:
+            skipped = select_omitted_ranges(unit_shares, len(weights), self._table_mask)
+        else:
+            skipped = self._select_stored_ranges(digest)
+        return plan_ranges(weights, skipped, self._table_mask)
 
     def _queue_parts(
         self,
         ranges: list[UnitRange],
-        build_rows: Callable[[int, int], list[Row]],
+        build_rows: Callable[[int, int], Iterable[Row]],
         digest: str,
         *,
         parts_append_markers: bool = False,
@@ -406,6 +451,19 @@ class InputSplitter:
                 mark_rows()
         if start:
             mark_rows()
+
+    def _sample_pass(self, row: Row) -> Rows:
+        """Yield a canary's share of the records of one pass, whose number is unknown."""
+        [(start, stop), *_] = self._options.unit_shares
+        records = self._run_rows([row])
+        if start == stop:
+            yield from islice(records, _SAMPLED_RECORD_COUNT)
+            self._context.history.record_success(self._offset)
+            return
+        for index, record in enumerate(records):
+            self._check_task()
+            if start <= index * _GOLDEN_RATIO % 1 < stop:
+                yield record
 
     def _format_pass_digest(self, row: Row) -> str:
         digest = _try_digest_row(f"{self._options.replay_role}rows", row)

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.protocol.messages.parts import PartId
+from headrace.protocol.messages.parts import PartId, UnitShares
 
 # Bounds the segments that one input adds to the supervisor's queues.
 _MAX_PART_COUNT = 1024
@@ -37,6 +37,20 @@ def select_stored_ranges(
             masks[part.start, part.stop] |= 1 << part.table_index
             stops[part.table_index] = part.stop
     return [UnitRange(*bounds, is_stored=True, table_mask=mask) for bounds, mask in masks.items()]
+
+
+def select_omitted_ranges(
+    unit_shares: UnitShares, unit_count: int, table_mask: int
+) -> list[UnitRange]:
+    """Return the ranges outside `unit_shares` in order. A canary skips them like stored ones."""
+    ranges, next_unit = [], 0
+    for start_share, stop_share in sorted(unit_shares):
+        start = min(int(start_share * unit_count), unit_count - 1)
+        ranges.append(UnitRange(next_unit, start, is_stored=True, table_mask=table_mask))
+        stop = start + 1 if start_share == stop_share else int(stop_share * unit_count)
+        next_unit = max(next_unit, stop)
+    ranges.append(UnitRange(next_unit, unit_count, is_stored=True, table_mask=table_mask))
+    return [item for item in ranges if item.start < item.stop]
 
 
 def fill_gaps(

@@ -117,9 +117,9 @@ class WriteRunner:
             match message:
                 case RunTask() as task:
                     self._write_task(task)
-                case DiscardAttempts(attempt_ids):
+                case DiscardAttempts(attempt_ids, stores_parts):
                     for writer in writers:
-                        writer.discard_attempts(attempt_ids)
+                        writer.discard_attempts(attempt_ids, stores_parts=stores_parts)
                 case AdoptSchema(schema, table_index):
                     writers[table_index].adopt_schema(schema)
                 case SetPartScope() as scope:

@@ -21,7 +21,7 @@ from headrace.protocol.messages.job import (
 )
 from headrace.protocol.messages.observation import FileIds, Observation, ObservationKey
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
-from headrace.protocol.messages.parts import PartId
+from headrace.protocol.messages.parts import PartId, UnitShares
 from headrace.protocol.messages.profile import ReportProfile, StartProfile
 from headrace.protocol.messages.reports import PlanGains, StageReport
 from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
@@ -84,6 +84,8 @@ class AttemptOptions(Struct, frozen=True, array_like=True):
     # The index of a stage that the input has crashed or stalled. Its rows there are suspects:
     # see `worker/execution/pools/suspects.py`. `timeout_stage_index` implies it.
     suspect_stage_index: int | None = None
+    # For canaries, by position: the only units that a splittable stage computes.
+    unit_shares: dict[int, UnitShares] = {}
 
 
 class Admission(Struct, frozen=True, array_like=True):

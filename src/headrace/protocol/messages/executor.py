@@ -107,6 +107,8 @@ class GrantBlock(_Message):
 
 class DiscardAttempts(_Message):
     attempt_ids: list[int]
+    # For the writer: a stage has failed, so the next attempts can use the whole parts of these.
+    stores_parts: bool = False
 
 
 class SetConcurrency(_Message):

@@ -7,6 +7,10 @@ PART_S = 20.0
 # The rows of a part until their rate is measured. A model of 150 ms per row takes `PART_S`.
 INITIAL_PART_ROWS = 128
 
+# Ranges of an input's units, with their start and stop as shares of the unit count. Adjacent ranges
+# have no unit in common. A range whose start equals its stop has the one unit at that share.
+UnitShares = tuple[tuple[float, float], ...]
+
 
 class PartId(Struct, frozen=True, order=True, array_like=True, gc=False):
     """The output of the units from `start` to `stop` of one input in one job."""
@@ -42,6 +46,8 @@ class SplitOptions(Struct, frozen=True, array_like=True):
     # Set for a replay of a whole input. It is in each digest, so a role uses only its own parts.
     replay_role: str = ""
     input_version: int = 0
+    # Set for a canary that runs only these units.
+    unit_shares: UnitShares = ()
 
 
 class RejectedParts(Struct, frozen=True, tag=True, array_like=True):

@@ -48,7 +48,7 @@ from headrace.units import MIB
 logger = logging.getLogger(__name__)
 
 # An attempt stores its whole parts at most this often, with adjacent ones in one object. An attempt
-# that is whole sooner stores none.
+# that is whole sooner stores none, and one that fails stores them at once.
 STORE_INTERVAL_S = 4.0
 # The idle time that the writer may save up for encoding parts.
 _MAX_SPARE_S = 1.0
@@ -174,6 +174,12 @@ class PartCache:
                 self.discard_attempt(attempt_id)
             elif time.monotonic() >= state.next_store_s and self._has_changed(state):
                 self._store_parts(state, assembly)
+
+    def store_remaining_parts(self, attempt_id: int) -> None:
+        """Store the whole parts of an attempt that has failed, although they are not due."""
+        state = self._attempts.get(attempt_id)
+        if state and (assembly := self._reassembler.get_assembly(attempt_id)):
+            self._store_parts(state, assembly)
 
     def discard_attempt(self, attempt_id: int) -> None:
         if (state := self._attempts.pop(attempt_id, None)) is None:

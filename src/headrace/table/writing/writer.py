@@ -190,9 +190,11 @@ class BundleWriter:
             self._bundler.add_small_attempts(attempts[start : start + chunk.row_count], chunk)
             start += chunk.row_count
 
-    def discard_attempts(self, attempt_ids: Iterable[int]) -> None:
+    def discard_attempts(self, attempt_ids: Iterable[int], *, stores_parts: bool = False) -> None:
         """Forget the unfinished attempts among `attempt_ids`. Whole ones are still reported."""
         for attempt_id in attempt_ids:
+            if stores_parts:
+                self.parts.store_remaining_parts(attempt_id)
             self._reassembler.discard_attempt(attempt_id)
 
     def adopt_schema(self, schema: str) -> None:

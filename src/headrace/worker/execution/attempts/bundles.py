@@ -25,6 +25,7 @@ from headrace.protocol.messages.executor import (
     RewriteBundle,
     SupervisorMessage,
 )
+from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import Segment
@@ -308,7 +309,10 @@ class BundleTracker:
             table.close_requested_s, table.close_cpu_s = self._context.now_s, self._get_writer_cpu()
 
     def _update_part_scope(self, executor_id: int) -> None:
-        expects_losses = self.max_age_s < math.inf or self._context.is_draining
+        context = self._context
+        expects_losses = (
+            self.max_age_s < math.inf or context.is_draining or bool(context.transient_errors)
+        )
         self.parts.update_writer(executor_id, expects_losses=expects_losses)
 
     def _record_segments(self, segments: list[Segment]) -> None:
@@ -337,7 +341,8 @@ class BundleTracker:
                 a for a in attempts if a.attempt_id in self.volatile_ids
             )
             self._remove_attempts(attempt_ids)
-            self._send_to_writer(DiscardAttempts(attempt_ids))
+            has_failed = isinstance(result, Failure) and result.kind != "oversized"
+            self._send_to_writer(DiscardAttempts(attempt_ids, stores_parts=has_failed))
 
     def _remove_attempts(self, attempt_ids: list[int], table_mask: int = ALL_TABLES) -> None:
         """Record that the writer no longer holds the rows of `attempt_ids` for `table_mask`."""

@@ -133,12 +133,15 @@ class Dataflow:
             self._context.table_mask |= attempt.table_mask
         if record := attempt.record:
             replay_role = _describe_replay(attempt)
-            has_parts = replay_role or attempt.role not in CANARY_ROLES
+            has_parts = replay_role or attempt.role not in REPLAY_ROLES
             is_cached = has_parts and attempt.position not in self.uncached_positions
             parts = record.stored_parts if is_cached else ()
             is_unsplit = attempt.position in self.unsplit_positions
-            if is_unsplit or parts or replay_role or record.version:
-                attempt.split_options = SplitOptions(parts, is_unsplit, replay_role, record.version)
+            shares = attempt.options.unit_shares.get(attempt.position) if attempt.options else ()
+            if is_unsplit or parts or replay_role or record.version or shares:
+                attempt.split_options = SplitOptions(
+                    parts, is_unsplit, replay_role, record.version, shares or ()
+                )
         limits = self._input_limits.get(attempt.position)
         may_be_remote = attempt.options or self._context.call_shares.limits
         if may_be_remote and (remote_indexes := self._find_remote_indexes(attempt)):
@@ -277,6 +280,9 @@ class Dataflow:
             )
             if attempt.role == "ordinary" and segment.row_count and not is_special:
                 usual.append(segment)
+                continue
+            if self._is_surplus(attempt):
+                self.release_segments([segment])
                 continue
             if (
                 attempt.options
@@ -519,12 +525,22 @@ class Dataflow:
     def _is_expedited(self, segment: Segment) -> bool:
         return segment.attempt_id in self.expedited_ids
 
+    def _is_surplus(self, attempt: Attempt) -> bool:
+        """Return whether to drop the further rows of a replay that ends once its file is uploaded.
+
+        An ordered stage would wait for them, and hold back other inputs.
+        """
+        return attempt.is_truncated and not self.reorder_queues
+
     def _extend_prefix(self, prefix: OutputPrefix, segment: Segment) -> list[Segment]:
         """Return the segments that the writer may get now that `segment` is finished."""
         waiting = self._prefix_segments.remove_attempts({segment.attempt_id})
         ready, waiting, surplus = prefix.select_segments([*waiting, segment])
         self._prefix_segments.extend(waiting)
         self.release_segments(surplus)
+        if ready and self._is_surplus(self.attempts[segment.attempt_id]):
+            for queue in self.queues[: self._context.write_index]:
+                self.release_segments(queue.remove_attempts({segment.attempt_id}))
         return ready
 
     def _discard_canary_rows(self, segments: list[Segment]) -> None:

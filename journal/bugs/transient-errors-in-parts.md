@@ -1,0 +1,22 @@
+# Transient errors in parts gave a valid input an entry
+
+**Found by** an independent test of the core. With 400 rows of `split=` whose calls fail at 5%, the input got an entry after about 203 attempts.
+
+**Causes.**
+
+1. Only a stage after a `flat_map` repeated its calls in place, although a `flat_map` with `split=` also gets many rows of one input. No stage repeated a call whose row had a file of `fetch`.
+2. A failed attempt dropped the parts that had finished in its last 4 s, which were all of them.
+3. Failures still counted after later attempts had stored the parts in which they had occurred.
+
+**Fix.** Such a stage repeats its calls, and a file of `fetch` is copied for that like any value. The writer stores the whole parts of a failed attempt at once,
+above 2.5 MB/s per core once the job has had a transient error. When an input's first missing unit advances, the failures of the attempts before the one that stored it are removed.
+That covers decoders and crashes too, which cannot be repeated in place.
+
+**Rejected.** Counting any new part as progress: the parts after an invalid one are stored too, so its entry would wait for the whole input.
+
+**Cost.** The case takes 5 s. An invalid row of `split=` is now called three times in each attempt. A failed attempt stores one object for each run of adjacent parts, and the next attempt may start before it is reported.
+
+**Not fixed.** A stage without parts that cannot repeat its calls, such as an ordered class, still restarts its input: see [ordered restarts](ordered-restarts.md).
+
+**Tests.** `test_transient_error_repeats_only_its_call` in `tests/end_to_end/test_split.py`, `test_input_whose_attempts_each_store_a_part_gets_no_entry` in `tests/coordinator/test_long_inputs.py`,
+and `test_failed_attempt_stores_its_whole_parts_before_they_are_due` in `tests/table/test_stored_parts.py`.
