@@ -95,3 +95,17 @@ def test_large_cluster_shares_the_inputs_of_its_replay():
 
     assert not is_replaying(cluster)
     assert sum(counts[None] for counts in cluster.replay_counts.values()) >= 16
+
+
+@pytest.mark.parametrize("worker_ids", ["ab", "abc"])
+@pytest.mark.parametrize("hanging_id", ["a", "b"])
+def test_replay_ends_although_a_worker_with_a_share_of_its_inputs_hangs(worker_ids, hanging_id):
+    cluster = ReplayCluster(10_000, 1.0).start_later_job(worker_ids)
+    while not all(map(cluster.is_admitted, worker_ids)):
+        cluster.run_workers(0.5)
+    assert is_replaying(cluster)
+
+    cluster.hanging_ids.add(hanging_id)
+    cluster.run_workers(120)
+
+    assert (is_replaying(cluster), cluster.get_status().state) == (False, "running")

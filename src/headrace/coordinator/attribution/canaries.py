@@ -100,6 +100,10 @@ class CanaryLeases:
         self._groups.setdefault(worker_id, {})[group_id] = _Group(positions, handle_results)
         self._scheduler.grant_canaries(worker_id, group_id, positions, table_mask, role, options)
 
+    def has_groups(self, worker_id: str) -> bool:
+        """Return whether the worker holds canaries or replays that it has not reported."""
+        return bool(self._groups.get(worker_id))
+
     def list_running_positions(self) -> BitMap:
         groups = (group for groups in self._groups.values() for group in groups.values())
         return BitMap().union(*(group.positions for group in groups))

@@ -199,6 +199,7 @@ class JobReplay:
                 positions=positions,
                 first_count=first_count,
                 variant=self._trials.start_count,
+                is_copy=self._trials.is_running,
                 has_single_leases=self._has_lost_trial,
                 start_s=self._start_s,
                 second_group_s=_SECOND_GROUP_S,

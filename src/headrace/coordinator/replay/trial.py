@@ -63,11 +63,15 @@ class Trial(RouteRunner):
     variant: int = 0
     # If set, it has run the first group on `route`, or is running it.
     ballot: Ballot | None = None
+    # Another trial may be stuck, so this one avoids the workers that have unfinished replays.
+    is_copy: bool = False
 
     def __post_init__(self) -> None:
         super().__post_init__()
         # Whether an output comes from another trial, and so perhaps from other workers.
         self._has_inherited_outputs = False
+        # Whether it has given inputs to other routes than its own.
+        self.has_shared_inputs = False
         self._steps = self._run_confirmed_trial()
 
     def advance(self) -> Verdict | None:
@@ -158,6 +162,10 @@ class Trial(RouteRunner):
             route = self.context.routes.plan_admitted_route(self.variant + offset)
             if route and route not in routes:
                 routes.append(route)
+        if self.is_copy:
+            is_busy = self.context.canaries.has_groups
+            routes = [route for route in routes if not is_busy(route[0])] or [self.route]
+        self.has_shared_inputs |= routes != [self.route]
         positions = positions[: share_count * len(routes)]
         self._input_routes.update(zip(positions, itertools.cycle(routes)))
         return positions
@@ -293,12 +301,16 @@ class TrialGroup:
         time_s = self._context.time_s
         return all(time_s >= trial.progress_s + self._delay_s for trial in self._trials)
 
+    @property
+    def is_running(self) -> bool:
+        return bool(self._trials)
+
     def add_trial(self, trial: Trial) -> None:
-        """Add `trial`, unless its route has one already."""
+        """Add `trial`, unless another one waits only for the same route."""
         self.start_count += 1
         if self._trials:
             self._trials[-1].progress_s = self._context.time_s
-        if all(other.route != trial.route for other in self._trials):
+        if all(other.route != trial.route or other.has_shared_inputs for other in self._trials):
             self._delay_s = _COPY_DELAY_S * _COPY_DELAY_FACTOR ** len(self._trials)
             self._trials.append(trial)
 
