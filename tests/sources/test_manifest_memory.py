@@ -8,12 +8,15 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import write_deltalake
 from pyroaring import BitMap
 
-from headrace.protocol.messages.source import ManifestSource
+from headrace.protocol.messages.source import DeltaSource, ManifestSource
 from headrace.sources import block_decoder, block_spill
 from headrace.sources.block_decoder import BLOCK_BYTES, BlockDecoder
+from headrace.sources.delta import load_delta_table
 from headrace.sources.manifest import open_manifest
+from headrace.sources.spool import Spool
 
 PROMPT = "x" * 16384
 ROW_COUNT = 2000
@@ -97,3 +100,16 @@ def test_no_cursor_stays_open_beyond_the_memory_limit(tmp_path, monkeypatch, is_
             assert not open_indexes
 
     assert is_disk_full or opened_counts == Counter(range(8))
+
+
+def test_delta_table_is_copied_in_bounded_batches(tmp_path):
+    table = pa.table({"id": np.arange(ROW_COUNT), "value": [PROMPT] * ROW_COUNT})
+    write_deltalake(tmp_path / "table", table)
+    source = DeltaSource(uri=str(tmp_path / "table"), id_column="id")
+
+    with closing(Spool(tmp_path)) as spool:
+        [fragment] = load_delta_table(source, spool)
+
+    row_counts = [group.row_count for group in fragment.row_groups]
+    assert sum(row_counts) == ROW_COUNT
+    assert max(row_counts) * len(PROMPT) < 2 * BLOCK_BYTES

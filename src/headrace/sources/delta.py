@@ -11,7 +11,9 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError, TableNotFoundError
 from msgspec.structs import replace
 
+from headrace.partitions import group_batches
 from headrace.protocol.messages.source import DeltaSnapshot, DeltaSource, ManifestSource
+from headrace.sources.block_decoder import BLOCK_BYTES, UNBOUNDED_STEP_ROW_COUNT
 from headrace.sources.failures import translate_errors
 from headrace.sources.fragments import ExternalFile, Fragment, read_footer, spool_batches
 from headrace.sources.hive import Partition
@@ -31,6 +33,7 @@ T = TypeVar("T")
 _SCAN_OPTIONS = {
     # One partition keeps the order of rows, so a restarted job needs no join by id.
     "datafusion.execution.target_partitions": "1",
+    "datafusion.execution.batch_size": str(UNBOUNDED_STEP_ROW_COUNT),
     "datafusion.execution.parquet.schema_force_view_types": "false",
     # As nanoseconds, Spark's INT96 timestamps overflow outside the years 1677 to 2262.
     "datafusion.execution.parquet.coerce_int96": "us",
@@ -81,7 +84,9 @@ def load_delta_table(source: DeltaSource, spool: Spool) -> list[Fragment]:
         # The scan returns nested strings as views, which pyarrow cannot write to Parquet.
         table_schema = pa.schema(table.schema())
         schema = pa.schema(map(table_schema.field, reader.schema.names))
-        file = spool_batches(spool, prefetch_items(batch.cast(schema) for batch in reader))
+        tables = (rows.cast(schema) for rows in group_batches(reader, BLOCK_BYTES))
+        batches = (batch for rows in prefetch_items(tables) for batch in rows.to_batches())
+        file = spool_batches(spool, batches)
         return build_manifest_fragment(source.uri, file, columns)
 
     files = _read_table(source, lambda table: _list_data_files(table, source.uri))
