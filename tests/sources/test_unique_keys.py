@@ -7,6 +7,7 @@ from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
@@ -208,3 +209,44 @@ def test_invalid_date_beside_timestamps_is_compared_as_text(tmp_path):
     pq.write_table(pa.table({"id": ["a"], "key": keys}), tmp_path / "b.parquet")
 
     assert find_losers(tmp_path / "{a.csv,b.parquet}") == [1, 3]
+
+
+@pytest.mark.parametrize(
+    ("keys", "texts", "expected_losers"),
+    [
+        (pa.array([1.5]), ["NaN", "NaN", "nan", "nan", "-nan", "-nan"], []),
+        (pa.array(["x"]), ["nan", "nan"], [2]),
+        (pa.array([0.1]), ["0.10000000000000001", "0.1000000000000001"], [1]),
+        (pa.array([-0.0]), ["-0.0"], [1]),
+        (pa.array([0.1], pa.float32()), ["0.1", "0.10000000149011612", "0.100000001"], [1, 2]),
+        (pa.array([0.5], pa.float32()), ["1700000000.1", "1700000000.2"], []),
+        (pa.array([0], pa.timestamp("us")), ["1970-01-01", "1970-01-02"], [1]),
+    ],
+    ids=["nan", "word", "17-digits", "zero", "float32", "not-float32", "midnight"],
+)
+def test_text_of_other_programs_is_parsed_exactly(tmp_path, keys, texts, expected_losers):
+    write_keys(tmp_path, key=keys)
+    rows = [f"text{index},{text}" for index, text in enumerate(texts)]
+    (tmp_path / "texts.csv").write_text("\n".join(["id,key", *rows]))
+
+    assert find_losers(tmp_path / "{inputs.parquet,texts.csv}") == expected_losers
+
+
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+def test_excluded_float_does_not_turn_text_keys_into_numbers(tmp_path, suffix):
+    (tmp_path / "a.csv").write_text("id,key\na,1.1\nb,1.10\n")
+    rows = [{"id": "c", "key": 7.5}, {"id": "d", "key": None}]
+    (tmp_path / "b.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    pq.write_table(pa.Table.from_pylist(rows), tmp_path / "b.parquet")
+    options = {"id_column": "id", "unique_by": "key", "filter": pc.field("id") != "c"}
+
+    rows = hr.read_manifest(f"{tmp_path}/{{a.csv,b.{suffix}}}", **options).take(5)
+
+    assert [row["id"] for row in rows] == ["a", "b", "d"]
+
+
+def test_json_strings_are_not_parsed_because_of_their_own_file(tmp_path):
+    rows = [{"id": index, "key": key} for index, key in enumerate(["1.1", "1.10", 7.5])]
+    (tmp_path / "a.jsonl").write_text("\n".join(map(json.dumps, rows)))
+
+    assert find_losers(tmp_path / "a.jsonl") == []

@@ -103,7 +103,8 @@ class Fragment:
         hidden_columns: Those of `columns` that neither a row nor its default version includes.
         unique_columns: The columns of `unique_by`.
         unique_types: The type of each of `unique_columns`. It is null for a partition column,
-            for a column without values, and for a JSON key without finite floats.
+            for a column without values in the selected rows, and for a JSON key without finite
+            floats or with a string such as "1.10".
         is_json: The file has `JSON_COLUMN`. Only a fragment with a selection sets this.
     """
 

@@ -27,6 +27,7 @@ _ADDED_COLUMNS = ("input_id", "uri")
 # Each evaluation builds the hash table of an `isin` again.
 _FILTER_BYTES = 32 * MIB
 _MAX_DISPLAYED_FILTER_LENGTH = 300
+_FRACTION_PATTERN = re.compile(r"-?\d+\.\d+")
 _CAST_OPTION_PATTERN = re.compile(r", allow_\w+=false")
 _CAST_REMEDY = (
     ". The values of a CSV file are text: write field(name).cast('float64') or .cast('bool') to "
@@ -41,27 +42,34 @@ def apply_selection(fragment: Fragment, selection: Selection) -> Fragment:
     with translate_errors(fragment.name):
         stored_schema = read_footer(fragment.file)[0]
         is_json = JSON_COLUMN in stored_schema.names
-        schema = _read_json_schema(fragment) if is_json else stored_schema
-        types = dict(zip(schema.names, schema.types, strict=True))
-        names = list(dict.fromkeys([*types, *fragment.partition]))
+        stored_names = _list_json_keys(fragment) if is_json else stored_schema.names
+        names = list(dict.fromkeys([*stored_names, *fragment.partition]))
         unique_columns = [find_column(names, "unique_by", name) for name in selection.unique_by]
-        selected_fragment = replace(
-            fragment,
-            unique_columns=unique_columns,
-            unique_types=[
-                types[name]
-                if name in types and (is_json or _has_values(fragment, name))
-                else pa.null()
-                for name in unique_columns
-            ],
-            is_json=is_json,
-        )
+        fragment = replace(fragment, is_json=is_json)
+        selected_fragment = replace(fragment, unique_columns=unique_columns)
         if selection.columns is not None:
             selected_fragment = _select_columns(selected_fragment, names, selection.columns)
         if selection.filter is not None:
-            row_groups = _filter_rows(replace(fragment, is_json=is_json), names, selection.filter)
-            selected_fragment = replace(selected_fragment, row_groups=row_groups)
-    return selected_fragment
+            fragment = replace(fragment, row_groups=_filter_rows(fragment, names, selection.filter))
+        unique_types = [
+            _find_key_type(fragment, stored_schema, name) if name in stored_names else pa.null()
+            for name in unique_columns
+        ]
+    return replace(selected_fragment, row_groups=fragment.row_groups, unique_types=unique_types)
+
+
+def _find_key_type(fragment: Fragment, stored_schema: pa.Schema, name: str) -> pa.DataType:
+    """Return the item of `Fragment.unique_types` for the rows of `fragment`."""
+    if not fragment.is_json:
+        return stored_schema.field(name).type if _has_values(fragment, name) else pa.null()
+    key_type = pa.null()
+    for row in _iterate_json_objects(fragment):
+        value = row.get(name)
+        if type(value) is str and _FRACTION_PATTERN.fullmatch(value):
+            return pa.null()  # This file distinguishes such a string from a number.
+        if type(value) is float and math.isfinite(value):
+            key_type = pa.float64()
+    return key_type
 
 
 def _has_values(fragment: Fragment, column_name: str) -> bool:
@@ -70,17 +78,16 @@ def _has_values(fragment: Fragment, column_name: str) -> bool:
         return any(batch[column_name].is_null(nan_is_null=True).false_count for batch in batches)
 
 
-def _read_json_schema(fragment: Fragment) -> pa.Schema:
-    """Return the keys of all rows, as float64 if a value is a finite float, or else as null."""
+def _list_json_keys(fragment: Fragment) -> list[str]:
     keys: dict[str, Any] = {}
-    float_keys: set[str] = set()
+    for row in _iterate_json_objects(fragment):
+        keys |= row
+    return list(keys)
+
+
+def _iterate_json_objects(fragment: Fragment) -> Iterator[dict[str, Any]]:
     for batch in fragment.iterate_batches(fragment.row_groups, [JSON_COLUMN]):
-        for row in Block(fragment, batch).decode_json_objects():
-            keys |= row
-            float_keys.update(
-                key for key, value in row.items() if type(value) is float and math.isfinite(value)
-            )
-    return pa.schema({key: pa.float64() if key in float_keys else pa.null() for key in keys})
+        yield from Block(fragment, batch).decode_json_objects()
 
 
 def _select_columns(

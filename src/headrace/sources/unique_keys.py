@@ -199,13 +199,24 @@ def _normalize_text_keys(name: str, keys: pa.Array, types: set[pa.DataType]) -> 
         return pc.replace_with_mask(keys, is_match, _encode_keys(name, values))
 
     has_floats = any(map(pa.types.is_floating, types))
-    if has_floats or any(map(pa.types.is_decimal, types)):
+    has_decimals = any(map(pa.types.is_decimal, types))
+    if has_floats or has_decimals:
         keys = replace_matches(
             r"-?\d(\.\d+)?[eE][+-]?[0-2]?\d?\d",
             (lambda texts: texts.cast(pa.float64())) if has_floats else _expand_decimal_texts,
         )
         keys = replace_matches(r"-?\d+\.\d*0", _remove_trailing_zeros)
+    if has_floats:
+        keys = replace_matches(r"(-0|[+-]?(?i:nan))", lambda texts: texts.cast(pa.float64()))
+    if has_floats and not has_decimals:
+        parse_floats = partial(_parse_floats, is_single=pa.float64() not in types)
+        keys = replace_matches(r"-?\d{1,15}\.\d{1,40}", parse_floats)
     if any(map(pa.types.is_timestamp, types)):
+        if not any(map(pa.types.is_date, types)):
+            # pandas omits the times of a column in which all are midnight.
+            keys = replace_matches(
+                _DATE_PATTERN, lambda texts: pc.binary_join_element_wise(texts, "00:00:00", " ")
+            )
         keys = replace_matches(
             rf"{_DATE_PATTERN}[ T]{_TIME_PATTERN}(\.\d+)?[+-]\d\d(:?\d\d)?", _convert_to_utc
         )
@@ -223,6 +234,16 @@ def _normalize_text_keys(name: str, keys: pa.Array, types: set[pa.DataType]) -> 
             )
         keys = replace_matches(r"-?\d+", partial(_convert_to_nanoseconds, unit=units[0]))
     return keys
+
+
+def _parse_floats(texts: pa.Array, is_single: bool) -> pa.Array:
+    """With `is_single`, the shortest text of a float32 stands for it. No other text is rounded."""
+    values = texts.cast(pa.float64())
+    if not is_single:
+        return values
+    singles = texts.cast(pa.float32())
+    is_shortest = pc.equal(singles.cast(pa.string()).cast(pa.float64()), values)
+    return pc.if_else(is_shortest, singles.cast(pa.float64()), values)
 
 
 def _expand_decimal_texts(texts: pa.Array) -> pa.Array:
