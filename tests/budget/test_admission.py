@@ -166,14 +166,18 @@ def test_batches_follow_an_expansion_of_500_in_both_directions(run_job, tmp_path
         factor = 500 if row["input_id"] in ("10", "11", "12") else 1
         return (frame | {"factor": factor} for frame in decode_frames(row))
 
-    def expand(batch):
-        factor = batch["factor"].max()
-        frames = np.tile(batch["frame"], factor)
-        with log_path.open("a") as log:
-            log.write(f"{factor} {len(frames)}\n")
-        return {"frame": frames}
+    class Expander:
+        def __init__(self):
+            # An open in each call would wait for the supervisor, and the plan amortizes that cost.
+            self.log_fd = os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
-    run_job(add_model(headrace.from_items(clips).flat_map(decode).map_batches(expand), tmp_path))
+        def __call__(self, batch):
+            factor = batch["factor"].max()
+            frames = np.tile(batch["frame"], factor)
+            os.write(self.log_fd, f"{factor} {len(frames)}\n".encode())
+            return {"frame": frames}
+
+    run_job(add_model(headrace.from_items(clips).flat_map(decode).map_batches(Expander), tmp_path))
 
     verify_frames(table_path, clips)
     factors, row_counts = np.loadtxt(log_path).T
