@@ -12,6 +12,9 @@
 above 2.5 MB/s per core once the job has had a transient error. When an input's first missing unit advances, the failures of the attempts before the one that stored it are removed.
 That covers decoders and crashes too, which cannot be repeated in place.
 
+**What failed.** The first version stored the parts only after a crash or a peer's failure, and without the rows that still waited for the writer. The case passed through its retries in place.
+Parts of 30 MB that fail at 8% after their second row still took 203 attempts. They now finish with about twice the calls. With crashes, 300 parts take 542 calls instead of 1,288.
+
 **Rejected.** Counting any new part as progress: the parts after an invalid one are stored too, so its entry would wait for the whole input.
 
 **Cost.** The case takes 5 s. An invalid row of `split=` is now called three times in each attempt. A failed attempt stores one object for each run of adjacent parts, and the next attempt may start before it is reported.
@@ -19,4 +22,4 @@ That covers decoders and crashes too, which cannot be repeated in place.
 **Not fixed.** A stage without parts that cannot repeat its calls, such as an ordered class, still restarts its input: see [ordered restarts](ordered-restarts.md).
 
 **Tests.** `test_transient_error_repeats_only_its_call` in `tests/end_to_end/test_split.py`, `test_input_whose_attempts_each_store_a_part_gets_no_entry` in `tests/coordinator/test_long_inputs.py`,
-and `test_failed_attempt_stores_its_whole_parts_before_they_are_due` in `tests/table/test_stored_parts.py`.
+`tests/worker/test_failed_parts.py`, and `test_failed_attempt_stores_its_whole_parts_before_they_are_due` in `tests/table/test_stored_parts.py`.

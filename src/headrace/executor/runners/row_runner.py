@@ -157,6 +157,8 @@ class RowRunner:
             row_key = context.status.read_status().row_key
             is_repeated = chain.has_repeated_call and not is_whole_input
             index = None if self._row_offset is None else segment.get_row_index(self._row_offset)
+            if self._splitter and segment.path:  # The writer stores the parts before this one.
+                self._output.emit_block()
             context.fail_attempt(
                 segment.attempt_id, error, row_key, is_repeated=is_repeated, row_index=index
             )

@@ -111,6 +111,10 @@ class SegmentQueue:
         """Whether these finished rows are many or old enough to be worth waking their writer."""
         return self._waiting_s >= _MAX_RESULT_DELAY_S or self.size_bytes >= _MIN_RESULT_BYTES
 
+    def mark_result_due(self) -> None:
+        if self._segments:
+            self._waiting_s = _MAX_RESULT_DELAY_S
+
     def compute_capacity(self, limit_bytes: float) -> float:
         """Return how many rows of the size of the queued ones fill the queue."""
         return min(self.window_rows, limit_bytes * self.row_count / max(1, self.size_bytes))

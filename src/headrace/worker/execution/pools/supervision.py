@@ -80,6 +80,7 @@ class Supervision:
         self._success_times_s: dict[str, float] = {}
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
+        self._has_parts = any(stage.is_splittable for stage in context.stages)
         # The other listeners read the `is_started` that this one sets.
         flow.settle_listeners.insert(0, self._discard_attempts)
 
@@ -94,6 +95,7 @@ class Supervision:
         """Settle the attempts that have failed, together, because each call scans all queues."""
         if self._failed_ids:
             attempt_ids, self._failed_ids = self._failed_ids, []
+            self._flush_finished_parts()
             self._flow.settle_attempts(attempt_ids, "retry")
 
     def schedule_pools(self) -> None:
@@ -320,8 +322,29 @@ class Supervision:
         times_s = (output_time_s, self._success_times_s.get(stage_name))
         if ages_s := [self._context.now_s - time_s for time_s in times_s if time_s is not None]:
             failure = replace(failure, success_age_s=min(ages_s))
+        if kind != "oversized" and not self.get_pool(executor).is_writer:
+            self._flush_finished_parts()
         self._flow.settle_attempts(attempt_ids, failure)
         return True
+
+    def _flush_finished_parts(self) -> None:
+        """Give the writer its queued rows before an attempt fails, so that it can store them."""
+        if self._has_parts and (pool := self._pools.get(self._context.write_index)):
+            pool.queue.mark_result_due()
+            pool.dispatch_tasks()
+
+    def _store_finished_parts(self, attempts: list[Attempt], result: AttemptResult) -> None:
+        """It must precede any other `DiscardAttempts` for the writer."""
+        attempt_ids = [
+            attempt.attempt_id
+            for attempt in attempts
+            if isinstance(failure := attempt.failure or result, Failure)
+            and failure.kind != "oversized"
+            and attempt.attempt_id in self._bundles.volatile_ids
+        ]
+        for executor in self._pools[self._context.write_index].executors if attempt_ids else ():
+            message = DiscardAttempts(attempt_ids, stores_parts=True)
+            self._context.emit(SendToExecutor(executor.executor_id, message))
 
     def get_stage_name(self, executor: ExecutorState) -> str:
         return executor.status.select_stage(self.get_pool(executor).stages).name
@@ -527,6 +550,8 @@ class Supervision:
         unfinished = {item.attempt_id: item for item in attempts if item.may_have_unwritten_rows}
         if not unfinished:
             return
+        if self._has_parts:
+            self._store_finished_parts(attempts, result)
         for pool in self._pools.values():
             for executor in (*pool.executors, *pool.detached):
                 if discarded_ids := unfinished.keys() & executor.get_in_flight_attempts():
