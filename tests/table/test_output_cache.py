@@ -1,5 +1,7 @@
 """The files of replays are read once for all workers that have computed the same rows."""
 
+from unittest.mock import Mock, call
+
 from msgspec.structs import replace
 
 from headrace.table.delta.table_store import TableStore
@@ -38,3 +40,20 @@ def test_file_of_a_replay_is_opened_once(tmp_path, monkeypatch):
 
     assert (output.row_count, output.rows["value"].to_pylist()) == (2, [1, 2])
     assert opened_paths == [event.bundle.files[0].path]
+
+
+def test_small_file_of_a_replay_takes_one_request(tmp_path):
+    driver = WriterDriver(str(tmp_path / "table"), tmp_path / "scratch")
+    driver.writer.add_segment(0, 0, "input", (), [{"value": 1}, {"value": 2}], is_replay=True)
+    [event] = driver.wait_for_events()
+    driver.writer.close()
+    store, files = TableStore(str(tmp_path / "table")), event.bundle.locate_output(0)
+    expected = OutputCache(store).read_output("input", files)
+    store.backend = Mock(wraps=store.backend)
+
+    output = OutputCache(store).read_output(
+        "input", replace(files, file_digests=event.file_digests)
+    )
+
+    assert output == expected
+    assert store.backend.mock_calls == [call.read(files.paths[0])]

@@ -56,7 +56,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 # Each waits for the store, and a third of a fleet may join at once.
-_MAX_COMPARISON_COUNT = 16
+_MAX_COMPARISON_COUNT = 32
 
 UNRESOLVED_COMMIT = "the store failed during the last commit, which may still take effect"
 

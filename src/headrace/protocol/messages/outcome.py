@@ -71,8 +71,9 @@ class Bundle(Struct, frozen=True, kw_only=True):
 
     def locate_output(self, position: int) -> "OutputFiles":
         index = self.positions.rank(position) - 1
-        files = zip(self.files, self.row_counts, strict=True)
-        return OutputFiles(self.schema, tuple(file.path for file, counts in files if counts[index]))
+        pairs = zip(self.files, self.row_counts, strict=True)
+        sizes = {file.path: file.size_bytes for file, counts in pairs if counts[index]}
+        return OutputFiles(self.schema, tuple(sizes), size_bytes=sum(sizes.values()))
 
 
 class OutputFiles(Struct, frozen=True, tag=True, array_like=True):
@@ -84,6 +85,8 @@ class OutputFiles(Struct, frozen=True, tag=True, array_like=True):
     is_prefix: bool = False
     # For a replay: the SHA-256 of each file. The coordinator reads equal files only once.
     file_digests: tuple[bytes, ...] = ()
+    # The size of all its files, or 0 if that is unknown. A small file then takes one request.
+    size_bytes: int = 0
 
 
 class TypeCheck(Struct, frozen=True):

@@ -1,8 +1,9 @@
 """The committed inputs that a new job runs again, and the comparison of their rows."""
 
+import io
 import math
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
@@ -21,7 +22,17 @@ from headrace.table.delta.live_files import LiveFiles
 from headrace.table.delta.table_store import TableStore
 from headrace.table.index.lineage import FileLineage
 from headrace.table.index.search import SortedIndex, search_index
-from headrace.table.reading.data_files import iterate_input_rows, match_rows, open_ahead, open_file
+from headrace.table.reading.data_files import (
+    DataFileReader,
+    Opener,
+    build_file_schema,
+    conform_rows,
+    iterate_input_rows,
+    iterate_rows,
+    match_rows,
+    open_ahead,
+    open_file,
+)
 from headrace.table.replay.comparison import Output
 from headrace.units import MIB
 
@@ -30,6 +41,7 @@ SAMPLE_COUNT = 16
 _MAX_CATEGORY_COUNT, _MAX_RARE_COUNT = 16, 4
 # Of a longer output, the later rows are only counted.
 _MAX_COMPARED_BYTES = 4 * MIB
+_MAX_DOWNLOAD_BYTES = MIB
 MAX_CONCURRENT_READS = 4
 
 
@@ -140,22 +152,45 @@ class ReplaySample:
 
 
 def read_output(store: TableStore, input_id: str, files: OutputFiles) -> Output:
-    """Open each file once. A remote one of the size of a check's rows takes one read."""
+    """Open each file once. A remote one of the size of a check's rows takes one request."""
     id_array, row_count, size_bytes = pa.array([input_id]), 0, 0
     tables: list[pa.Table] = []
     read_count = 0
-    for path, opener in open_ahead(store, files.paths):
+    is_replay = bool(files.file_digests)  # Its files have no rows of other inputs.
+    for path, opener in _list_openers(store, files):
         with open_file(store, path, opener=opener) as file:
-            row_count += int(match_rows(file, id_array).sum())
+            if is_replay:
+                row_count += file.metadata.num_rows
+            else:
+                row_count += int(match_rows(file, id_array).sum())
             if not files.schema or read_count == row_count or size_bytes > _MAX_COMPARED_BYTES:
                 continue
-            for rows in iterate_input_rows(file, id_array, files.schema):
+            for rows in (
+                _iterate_all_rows(file, files.schema)
+                if is_replay
+                else iterate_input_rows(file, id_array, files.schema)
+            ):
                 # The copy releases the rows of other inputs that were read with these.
                 tables.append(rows.sort_by("row_index"))
                 size_bytes, read_count = size_bytes + tables[-1].nbytes, read_count + len(rows)
                 if size_bytes > _MAX_COMPARED_BYTES or read_count == row_count:
                     break
     return Output(row_count, pa.concat_tables(tables)) if tables else Output(0, pa.table({}))
+
+
+def _list_openers(store: TableStore, files: OutputFiles) -> Iterable[tuple[str, Opener]]:
+    if (
+        len(files.file_digests) == len(files.paths) == 1
+        and 0 < files.size_bytes <= _MAX_DOWNLOAD_BYTES
+    ):
+        return [(files.paths[0], lambda: io.BytesIO(store.read(files.paths[0])))]
+    return open_ahead(store, files.paths)
+
+
+def _iterate_all_rows(file: DataFileReader, schema: str) -> Iterator[pa.Table]:
+    file_schema = build_file_schema(schema)
+    for batch in iterate_rows(file):
+        yield conform_rows(pa.Table.from_batches([batch]), schema, file_schema)
 
 
 @dataclass(frozen=True)
