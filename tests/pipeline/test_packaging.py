@@ -34,6 +34,8 @@ PROJECT_FILES = {
         "        return base.VALUE"
     ),
     "models/credentials.json": "{}",
+    "models/old-build/lib/native.so": "",
+    "models/old-build/lib/net.py": "import unused",
     "namespace/tools.py": "def stage(row): return 42",
     "unused.py": "raise SystemExit",
     "unguarded.py": f"import helper\ndef stage(row): return helper.stage(row)\n{EXPORT_CODE}exit()",

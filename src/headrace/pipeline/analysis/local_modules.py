@@ -113,15 +113,16 @@ def list_local_sources(name: str) -> dict[str, Path]:
     for root in _find_local_paths(name):
         if root.is_file() and root.suffix == ".py":
             sources[f"{name}.py"] = root
-        for path in root.rglob("*.*"):
-            relative_path = path.relative_to(root)
-            if not all(part.isidentifier() for part in relative_path.parent.parts):
-                continue
-            if path.suffix == ".so":
-                # Its sources alone would shadow the complete package on the workers.
-                return {}
-            if path.suffix == ".py" and path.is_file():
-                sources.setdefault(f"{name}/{relative_path}", path)
+        for directory, directory_names, file_names in os.walk(root):
+            directory_names[:] = filter(str.isidentifier, directory_names)
+            prefix = name + directory.removeprefix(str(root))
+            for file_name in file_names:
+                suffix = os.path.splitext(file_name)[1]
+                if suffix == ".so":
+                    # Its sources alone would shadow the complete package on the workers.
+                    return {}
+                if suffix == ".py" and (path := Path(directory, file_name)).is_file():
+                    sources.setdefault(f"{prefix}/{file_name}", path)
     return sources
 
 

@@ -167,7 +167,8 @@ class CodePackager:
         sources, file = self._sources, io.BytesIO()
         with zipfile.ZipFile(file, "w") as archive:
             for archive_path, (_, source) in sorted(sources.items()):
-                archive.writestr(zipfile.ZipInfo(archive_path), source, zipfile.ZIP_DEFLATED)
+                info = zipfile.ZipInfo(archive_path)
+                archive.writestr(info, source, zipfile.ZIP_DEFLATED, compresslevel=1)
         return file.getvalue() if sources else b""
 
     def pin_sources(self, stages: list[StageSpec]) -> list[StageSpec]:
@@ -192,7 +193,7 @@ class CodePackager:
         paths = {f.__code__.co_filename for f in functions if not is_library_module(f.__module__)}
         with contextlib.suppress(ConfigurationError):  # Nothing is sent then.
             for archive_path, (path, _) in self._sources.items():
-                paths.add(str([path, *path.parents][archive_path.count("/")]))
+                paths.add(str(path).rsplit("/", archive_path.count("/"))[0])
         return tuple(sorted(map(os.path.abspath, paths)))
 
     @functools.cached_property
@@ -398,6 +399,7 @@ def _get_log_levels() -> Mapping[str, int]:
 
 def _find_imported_names(source: bytes) -> list[str]:
     """Return a superset of the names in the import statements of `source`."""
-    matches = _IMPORT_PATTERN.finditer(source.decode(errors="replace"))
+    lines = [line for line in source.split(b"\n") if b"import" in line]
+    matches = _IMPORT_PATTERN.finditer(b"\n".join(lines).decode(errors="replace"))
     clauses = (clause for match in matches for clause in (match[1] or match[2]).split(","))
     return [clause.split()[0] for clause in clauses if clause.strip()]
