@@ -4,7 +4,7 @@ import os
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow.compute as pc
 from deltalake import DeltaTable
+from numpy.typing import ArrayLike
 
 import headrace
 from benchmarks.archive.losses import Preemption
@@ -65,26 +66,37 @@ class Measurement:
 
 
 class SleepingModel:
-    """Returns embeddings, and logs its own CPU time. The first model also logs each row's input."""
+    """Returns embeddings, and logs its own CPU time.
+
+    The first model also logs the time, the input's number and the frame index of each row.
+    """
 
     def __init__(self, name: str, row_s: float, log_directory: str) -> None:
         self._name, self._row_s, self._log_directory = name, row_s, log_directory
+        # The supervisor inspects each open, which would add to its CPU time for each call.
+        self._log_fds: dict[str, int] = {}
 
     def __call__(self, batch: dict) -> dict:
         start_cpu_s = time.thread_time()
         embeddings = embed_frames(batch["frame"], self._row_s)
         if self._name == MODEL_NAMES[0]:
-            self._append_values("rows", batch["number"])
+            times = np.full(len(embeddings), time.time())
+            columns = times, batch["number"], batch["frame_index"]
+            self._append_values("rows", np.column_stack(columns))
         self._append_values("cpu", [time.thread_time() - start_cpu_s])
         return {"frame_index": batch["frame_index"], self._name: embeddings}
 
-    def _append_values(self, suffix: str, values: Sequence[float]) -> None:
-        with open(f"{self._log_directory}/{os.getpid()}.{suffix}", "ab") as log:
-            log.write(np.asarray(values, np.float64).tobytes())
+    def _append_values(self, suffix: str, values: ArrayLike) -> None:
+        if suffix not in self._log_fds:
+            path = f"{self._log_directory}/{os.getpid()}.{suffix}"
+            self._log_fds[suffix] = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        os.write(self._log_fds[suffix], np.asarray(values, np.float64).tobytes())
 
 
-def _read_values(directory: Path, suffix: str) -> np.ndarray:
-    return np.concatenate([np.fromfile(path) for path in directory.glob(f"*.{suffix}")])
+def read_model_logs(directory: Path) -> tuple[np.ndarray, float]:
+    """Return the three values that were logged for each row, and the CPU time of all calls."""
+    rows = np.concatenate([[], *map(np.fromfile, directory.glob("*.rows"))]).reshape(-1, 3)
+    return rows, sum(float(np.fromfile(path).sum()) for path in directory.glob("*.cpu"))
 
 
 def run_job(
@@ -124,13 +136,14 @@ def run_job(
         if not role.startswith(("idle", "other", "stolen"))
     }
     decoder = next(stage for stage in cluster.status.stages if stage.name == "decode_video")
-    numbers = _read_values(directory, "rows").astype(int)
+    rows, model_cpu_s = read_model_logs(directory)
+    numbers = rows[:, 1].astype(int)
     return Measurement(
         wall_s,
         (wall_s * len(job.workers) - sum(boots_s)) * job.workers[0].cpu_count,
         len(boots_s),
         np.bincount(numbers, minlength=len(job.inputs)),
-        _read_values(directory, "cpu").sum() / len(numbers),
+        model_cpu_s / len(numbers),
         counter.request_count,
         counter.response_bytes,
         cluster.summarize_memory()["peak_mib"],

@@ -56,6 +56,9 @@ def machine(catalog: Catalog, run_uri: str, latency_ms: float, **options: object
 @click.option("--timeout-s", default=600.0, show_default=True)
 @click.option("--embedding-length", default=128, show_default=True, help="At most 768.")
 @click.option("--loss-s", type=float, help="Then lose a third of the machines and a coordinator.")
+@click.option(
+    "--preemption-interval-s", type=float, help="Lose single machines, every other with a notice."
+)
 @click.option("--replacement-s", default=90.0, show_default=True)
 @click.option("--seed", type=int, required=True)
 def drive(catalog: Catalog, directory: Path, **options: object) -> None:

@@ -1,6 +1,7 @@
 """Runs the coordinators, submits the job, records its status and verifies its tables."""
 
 import contextlib
+import itertools
 import signal
 import subprocess
 import sys
@@ -23,6 +24,7 @@ from deltalake import DeltaTable
 
 import headrace
 from benchmarks.archive.job import MODEL_NAMES, SleepingModel
+from benchmarks.archive.losses import MODES
 from benchmarks.archive.model import compute_embeddings
 from benchmarks.archive.recordings import SAMPLE_FPS
 from benchmarks.time_breakdown.catalog import Catalog
@@ -32,6 +34,8 @@ from benchmarks.time_breakdown.records import Records
 from benchmarks.video.readers import FRAME_RATE, FRAME_SIZE
 from headrace.storage.store import get_delta_location, open_store
 
+# Between these shares of the limit, all workers have started and inputs remain.
+STEADY_SHARES = 0.15, 0.8
 _MODEL_UTILIZATION, _MEAN_DURATION_S, _DAMAGED_SHARE = 0.8, 450, 0.01
 _STARTUP_TIMEOUT_S, _REPORT_TIMEOUT_S, _STATUS_INTERVAL_S = 75, 60, 2
 
@@ -47,6 +51,8 @@ class Settings:
     seed: int
     # When a third of the machines and the active coordinator go silent, if at all.
     loss_s: float | None
+    # The time between the losses of single machines, if any.
+    preemption_interval_s: float | None
     replacement_s: float
 
 
@@ -88,8 +94,7 @@ def run_driver(catalog: Catalog, settings: Settings, directory: Path) -> None:
         pipeline = _build_pipeline(inputs, row_s, settings)
         job = {"inputs": inputs, "video_s": video_s, "row_s": row_s, "start_time": time.time()}
         job |= {
-            "lost_machines": sorted(machines)[::3] if settings.loss_s else [],
-            "loss_time": job["start_time"] + (settings.loss_s or 0),
+            "losses": _plan_losses(sorted(machines), job["start_time"], settings),
             "replacement_s": settings.replacement_s,
             "embedding_length": settings.embedding_length,
         }
@@ -143,6 +148,19 @@ def count_violations(catalog: Catalog, run_uri: str, job: dict[str, Any]) -> Cou
         entries.subtract((entry["input_id"], entry["error_type"]) for entry in errors)
         violations["wrong_entries"] += sum(map(abs, entries.values()))
     return violations
+
+
+def _plan_losses(names: list[str], start_time: float, settings: Settings) -> dict[str, Any]:
+    """Return when and how each machine is lost. Single losses end with `STEADY_SHARES`."""
+    losses = {}
+    if interval_s := settings.preemption_interval_s:
+        times_s = np.arange(interval_s, STEADY_SHARES[1] * settings.limit_s, interval_s)
+        for name, time_s, mode in zip(names, times_s, itertools.cycle(MODES["mixed"])):
+            losses[name] = {"time": start_time + time_s, "mode": mode}
+    if settings.loss_s:
+        loss = {"time": start_time + settings.loss_s, "mode": "silent"}
+        losses |= dict.fromkeys(names[::3], loss)
+    return losses
 
 
 def _read_files(uri: str) -> Iterator[pa.Table]:

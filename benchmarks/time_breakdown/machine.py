@@ -10,11 +10,11 @@ import time
 from collections import Counter
 from pathlib import Path
 
-import numpy as np
 import psutil
 
 from benchmarks.archive.bare import BareDecoders, decode_with_headrace, decode_with_pyav
-from benchmarks.archive.job import MODEL_NAMES
+from benchmarks.archive.job import MODEL_NAMES, read_model_logs
+from benchmarks.archive.losses import NOTICE_S
 from benchmarks.harness.cpu import CpuAccount
 from benchmarks.harness.memory import list_process_tree, read_tree_bytes
 from benchmarks.time_breakdown.catalog import Catalog
@@ -66,6 +66,8 @@ class Workers:
 
     def __init__(self, addresses: str, cpu_count: int, directory: Path) -> None:
         self.root_pids: dict[str, int] = {}
+        # A collected `Popen` would reap its process.
+        self._processes: list[subprocess.Popen[bytes]] = []
         self._addresses, self._cpu_count, self._directory = addresses, cpu_count, directory
 
     def start(self) -> None:
@@ -79,7 +81,19 @@ class Workers:
                 *(f"--resource={model}=1" for model in MODEL_NAMES),
             ]
             with (self._directory / f"{name}.log").open("wb") as log:
-                self.root_pids[name] = subprocess.Popen(command, stdout=log, stderr=log).pid
+                self._processes.append(subprocess.Popen(command, stdout=log, stderr=log))
+            self.root_pids[name] = self._processes[-1].pid
+
+    def drain(self, timeout_s: float) -> None:
+        """Send SIGTERM, and return when all workers have exited or after `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        for pid in self.root_pids.values():
+            os.kill(pid, signal.SIGTERM)
+        # An exited worker is not reaped, so that no other process gets its id.
+        options = os.WEXITED | os.WNOHANG | os.WNOWAIT
+        for pid in self.root_pids.values():
+            while time.monotonic() < deadline and not os.waitid(os.P_PID, pid, options):
+                time.sleep(0.05)
 
     def send_signal(self, signal_number: int) -> None:
         for process in [item for pid in self.root_pids.values() for item in list_process_tree(pid)]:
@@ -119,18 +133,20 @@ def run_machine(
                 },
             )
             plan = records.wait_for("plan", interval_s=5)
-            if name in plan["lost_machines"]:
-                time.sleep(max(0, plan["loss_time"] - time.time()))
+            absence_times = []
+            if loss := plan["losses"].get(name):
+                time.sleep(max(0, loss["time"] - time.time()))
+                if loss["mode"] == "notice":
+                    workers.drain(NOTICE_S)
                 # A stopped process keeps its connections open, as a machine that has vanished does.
                 workers.send_signal(signal.SIGSTOP)
+                absence_times = [time.time(), time.time() + plan["replacement_s"]]
                 time.sleep(plan["replacement_s"])
                 workers.start()
             records.wait_for("end", interval_s=5)
         workers.send_signal(signal.SIGKILL)
-        logs = {
-            suffix: [np.fromfile(path) for path in MODEL_LOG_DIRECTORY.glob(f"*.{suffix}")]
-            for suffix in ("rows", "cpu")
-        }
+        rows, model_cpu_s = read_model_logs(MODEL_LOG_DIRECTORY)
+        rows[:, 0] -= plan["start_time"]
         records.write(
             f"results/{name}",
             {
@@ -138,8 +154,9 @@ def run_machine(
                 "samples": sampler.samples,
                 "requests": server.requests,
                 "peak_share": sampler.peak_bytes / (_MEMORY_MIB_PER_CORE * cpu_count << 20),
-                "row_count": sum(map(len, logs["rows"])),
-                "model_cpu_s": sum(float(values.sum()) for values in logs["cpu"]),
+                "absence_times": absence_times,
+                "row_columns": rows.T.astype(int).tolist(),
+                "model_cpu_s": model_cpu_s,
                 "logs": workers.read_log_tails(),
             },
         )
@@ -150,5 +167,6 @@ def run_machine(
 def _measure_bare_costs(catalog: Catalog) -> list[dict[str, float]]:
     """Return each bare decoder's core-seconds per second of video, by the encoding's name."""
     with contextlib.closing(BareDecoders(catalog.library)) as bare:
+        bare.take_costs(decode_with_headrace)  # The first frames of a process are slower.
         costs = [bare.take_costs(decode) for decode in (decode_with_pyav, decode_with_headrace)]
     return [{key.name: cost for key, cost in item.items()} for item in costs]

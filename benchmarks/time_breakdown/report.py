@@ -9,7 +9,7 @@ import numpy as np
 from benchmarks.archive.job import MODEL_NAMES
 from benchmarks.archive.recordings import SAMPLE_FPS
 from benchmarks.time_breakdown.catalog import Catalog
-from benchmarks.time_breakdown.driver import compute_bare_s, compute_limit_s
+from benchmarks.time_breakdown.driver import STEADY_SHARES, compute_bare_s, compute_limit_s
 
 _DECODER = "decode_video"
 _ROLES = (_DECODER, *MODEL_NAMES, "supervisor", "benchmark", "stolen")
@@ -48,13 +48,11 @@ def build_report(
 ) -> dict[str, Any]:
     wall_s, status = job["end_time"] - job["start_time"], job["timeline"][-1]
     final_machines = [machines[name] | {"costs": item["costs"]} for name, item in results.items()]
-    bare_limits_s = [
-        compute_limit_s(list(items), job["video_s"])
-        for items in (machines.values(), final_machines)
-    ]
+    fleets = [list(machines.values()), final_machines]
+    bare_limits_s = [compute_limit_s(fleet, job["video_s"]) for fleet in fleets]
     timelines = {name: Timeline(item, job) for name, item in results.items()}
     row_count = SAMPLE_FPS * sum(job["video_s"].values())
-    computed_count = sum(item["row_count"] for item in results.values())
+    computed_count = sum(len(item["row_columns"][0]) for item in results.values())
     core_count = sum(item["core_count"] for item in machines.values())
     model_s = sum(item["model_cpu_s"] for item in results.values()) * row_count / computed_count
     limit_s = np.mean(bare_limits_s) + model_s / core_count
@@ -69,6 +67,14 @@ def build_report(
     requests = np.array([request for item in results.values() for request in item["requests"]])
     recordings = [catalog.items[index].recording for index, _ in job["inputs"]]
     cutoff_s = np.percentile([end_s for _, end_s in decoding.values()], 90, method="nearest")
+    steady_s = [round(share * limit_s) for share in STEADY_SHARES]
+    steady_video_s = _measure_computed_video(catalog, job, results, *steady_s)
+    steady_work_s = np.mean([compute_limit_s(fleet, steady_video_s) for fleet in fleets])
+    absences_s = np.reshape(
+        [t for item in results.values() for t in item["absence_times"]], (-1, 2)
+    )
+    absences_s -= job["start_time"]
+    paid_s = np.ptp(steady_s) - np.diff(absences_s.clip(*steady_s)).sum() / len(results)
     edges_s = np.linspace(0, wall_s, _INTERVAL_COUNT + 1)
     return {
         "state": status["state"],
@@ -81,6 +87,18 @@ def build_report(
         "limit_s": limit_s,
         "bare_limit_before_and_after_s": bare_limits_s,
         "efficiency": limit_s / wall_s,
+        "steady_state": {
+            "range_s": steady_s,
+            "goodput": steady_work_s * limit_s / np.mean(bare_limits_s) / paid_s,
+            "paid_machine_s": paid_s * len(results),
+            "loss_count": int((absences_s[:, 0] == absences_s[:, 0].clip(*steady_s)).sum()),
+            "percent": {
+                role: 100
+                * _sum_counter(timelines, role, *steady_s)
+                / _sum_counter(timelines, "all", *steady_s)
+                for role in (*_ROLES, "idle")
+            },
+        },
         "slowest_and_fastest_machine": [
             np.median(list(bare_s.values())) / select(bare_s.values()) for select in (max, min)
         ],
@@ -125,6 +143,28 @@ def build_report(
             if results[name]["requests"]
         ],
     }
+
+
+def _measure_computed_video(
+    catalog: Catalog, job: dict[str, Any], results: dict[str, Any], start_s: int, end_s: int
+) -> dict[str, float]:
+    """Return the seconds of valid video that reached the first model in a range, by encoding.
+
+    Each of the n computations of one row counts as 1/n of it.
+    """
+    times_s, numbers, frame_indexes = np.hstack(
+        [np.array(item["row_columns"], int) for item in results.values()]
+    )
+    _, codes, counts = np.unique(
+        numbers << 32 | frame_indexes, return_inverse=True, return_counts=True
+    )
+    weights = ((start_s <= times_s) & (times_s < end_s)) / counts[codes] / SAMPLE_FPS
+    video_s: Counter[str] = Counter()
+    for (index, is_damaged), input_s in zip(
+        job["inputs"], np.bincount(numbers, weights, len(job["inputs"])), strict=True
+    ):
+        video_s[catalog.items[index].recording.encoding.name] += input_s * (not is_damaged)
+    return video_s
 
 
 def _summarize(times_s: list[float]) -> list[float]:
