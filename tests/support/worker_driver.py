@@ -32,7 +32,7 @@ class WorkerDriver:
         run = control.StartRun("run", stages, b"", [TableTarget("/out", 1)], 0, "job")
         self.state = WorkerState(spec, run, first_id=2000, now_s=0)
         self.now_s, self.messages, self.overhead_bytes = 0.0, [], 0
-        # By stage name. Each stage has at most one executor.
+        # By stage name, or by "STAGE/ID" for the further executors of a stage.
         self.executor_ids, self.statuses, self.killed_names = {}, {}, []
         self._ready_heaps = ready_heaps or {}
         self.send_event(control.AssignPeers("run", [OTHER_PEER], OWN_PEER, False))
@@ -50,9 +50,11 @@ class WorkerDriver:
                 self.send_event(events.ExecutorExited(self.executor_ids.pop(name), -9, status))
             elif isinstance(command, StartExecutor):
                 name = command.stages[0].name
-                assert name not in self.executor_ids
+                heap_bytes = self._ready_heaps.get(name, MIB)
+                if name in self.executor_ids:
+                    name = f"{name}/{command.executor_id}"
                 self.executor_ids[name] = command.executor_id
-                self.send_executor_message(name, Ready(self._ready_heaps.get(name, MIB)))
+                self.send_executor_message(name, Ready(heap_bytes))
 
     def send_executor_message(self, name, message):
         self.send_event(events.ExecutorMessageReceived(self.executor_ids[name], message))

@@ -216,7 +216,9 @@ class MemoryReclaimer:
             self._free_library_reserve()
             return
         is_stale = waiter.sample.is_heap_stale and not is_overdue
-        if is_stale or 0 < shortfall_bytes <= ledger.provisional_bytes:
+        # An executor that waits for memory while it loads libraries never ends the reserve.
+        expiring_bytes = ledger.provisional_bytes - ledger.library_reserve_bytes * is_overdue
+        if is_stale or 0 < shortfall_bytes <= expiring_bytes:
             return
         pool.monitor.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
         if self._evict_cheapest(e for e in self._executors if self._is_unused(e, request)):
@@ -237,11 +239,25 @@ class MemoryReclaimer:
             self._limit_leaks(suspect, shortfall_bytes)
             if not self._make_room(request, suspect, shortfall_bytes):
                 self._oversize.refuse_request(request, suspect)
-        elif is_overdue and not pool.stages[0].resources:
-            younger = [e for e in pool.executors if e.oldest_position > waiter.oldest_position]
+        elif is_overdue:
+            executors = self._list_preemptible_executors(request)
             # Work in progress is discarded only if that ends the wait.
-            if shortfall_bytes <= sum(executor.measure_held_bytes(ledger) for executor in younger):
-                self._evict_cheapest(younger)
+            if shortfall_bytes <= sum(e.measure_held_bytes(ledger) for e in executors):
+                self._evict_cheapest(executors)
+
+    def _list_preemptible_executors(self, request: MemoryRequest) -> list[ExecutorState]:
+        """Return those with a lower priority than `request`. Within a pool the newest is first."""
+        pool, waiter, cpu_count = request.pool, request.executor, self._context.spec.cpu_count
+        # Executors beyond the cores only hide waits, and calls that wait may never free anything.
+        executors = [
+            executor
+            for earlier_pool in pool.earlier_pools
+            if not earlier_pool.stages[0].resources
+            for executor in reversed(earlier_pool.executors[cpu_count:])
+        ]
+        if not pool.stages[0].resources:
+            executors += [e for e in pool.executors if e.oldest_position > waiter.oldest_position]
+        return executors
 
     def _limit_leaks(self, suspect: Suspect, shortfall_bytes: int) -> None:
         """Recycle leaking executors earlier while the suspect runs, so that it stalls only once."""
