@@ -49,5 +49,8 @@ Sleeping executors run all parts of a canary at once, so these tails understate 
 The attempts that confirm a failure start with the failed part, because the earlier ones are stored. Other executors meanwhile run later parts, whose results a valid input keeps.
 Restricting such an attempt to the failed part was not built: every segment would need its unit, and the failure would come no sooner on a worker with a core for each part that was running.
 
+With workers that each lived for 18 s and one canary of 24 s, a failure on a new worker got its whole check on later ones, and then did not count, because its own worker had shown no success.
+Such a failure now gets a sample on its worker first. That job then ended after 72 s. Before the slices it had no entry after 270 s.
+
 **A wrong guess.** The first version took 10 attempts and 115 s for the `OSError`. An executor's first row of an attempt has the key 0, and any other a checksum, so one invalid part looked like two rows.
 A failure in a row of `split=` now has that row's index.

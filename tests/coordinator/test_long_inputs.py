@@ -210,6 +210,17 @@ def test_canaries_run_whole_if_their_samples_do_not_reach_the_stage(lifetime_cou
     assert list(runner.cluster.table.errors) == [LAST_POSITION]
 
 
+def test_failure_that_cannot_count_needs_no_whole_check():
+    runner = CanaryRunner(start_last_input(), may_be_outage=True)
+    runner.run_job(10)
+    runner.failure_fields["is_executor_healthy"] = False
+
+    runner.run_job(20)
+
+    assert not runner.cluster.get_status().has_ended
+    assert len(runner.unit_counts) < UNIT_COUNT
+
+
 def test_intervals_between_concurrent_checks_double():
     cluster = start_last_input()
     for index in range(40):

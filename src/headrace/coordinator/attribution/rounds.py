@@ -455,6 +455,7 @@ class StageRounds:
             (may_use_service or is_late_error)
             and not self.spec.is_deterministic
             and position in context.records
+            and self._may_count(context.records[position], failure)
             and self.inputs.may_decide(context.records[position], failure, time_s)
         )
 
@@ -622,10 +623,21 @@ class StageRounds:
             and result.error_type in self._error_types
         )
 
+    def _may_count(self, record: FailureRecord, failure: Failure) -> bool:
+        """Return whether the row is known, and neither its executor nor its worker is suspect."""
+        call_s = self.spec.timeout_s if failure.kind == "timeout" else 0.0
+        counted = record.list_counted(failure.stage)
+        previous_s = counted[-1].end_s - call_s if counted else -math.inf
+        return (
+            failure.is_executor_healthy
+            and (failure.row_key is not None or failure.kind == "timeout")
+            and self.breaker.success_times_s[failure.worker_id] >= previous_s
+            and failure.worker_id not in self.breaker.failed_checks
+        )
+
     def _resolve_failures(self, check: Check, *, is_stage_up: bool) -> None:
         """Count the failures before a check that no executor, worker or outage can have caused."""
-        inputs, success_times_s = self.inputs, self.breaker.success_times_s
-        remaining = []
+        inputs, remaining = self.inputs, []
         while self._unchecked and self._unchecked[0][0] <= check.index:
             _, position, failure, time_s = item = self._unchecked.popleft()
             if (record := self._context.records.get(position)) is None:
@@ -635,14 +647,9 @@ class StageRounds:
                 continue
             call_s = self.spec.timeout_s if failure.kind == "timeout" else 0.0
             counted = record.list_counted(failure.stage)
-            previous_s = counted[-1].end_s - call_s if counted else -math.inf
-            is_worker_up = success_times_s[failure.worker_id] >= previous_s
             if (
                 is_stage_up
-                and failure.is_executor_healthy
-                and (failure.row_key is not None or failure.kind == "timeout")
-                and is_worker_up
-                and failure.worker_id not in self.breaker.failed_checks
+                and self._may_count(record, failure)
                 and not record.split_running_rows(failure)
             ):
                 is_first_hang = call_s and not counted
