@@ -6,16 +6,20 @@ import threading
 import time
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from pyroaring import BitMap
 
 from headrace.coordinator import events
 from headrace.coordinator.connectivity import Connectivity, ConnectivityMonitor
 from headrace.coordinator.machine import Coordinator
-from headrace.coordinator.runtime import state_driver
+from headrace.coordinator.runtime import call_queue, state_driver
 from headrace.coordinator.runtime.fenced_state import SupersededError
+from headrace.coordinator.runtime.server import CoordinatorServer
 from headrace.protocol.messages import control
-from tests.support.coordinator_harness import RUN_ID, start_cluster
+from headrace.protocol.messages.requests import GetCluster
+from tests.support.coordinator_harness import RUN_ID, build_worker_spec, start_cluster
 
 
 @pytest.fixture(autouse=True)
@@ -72,6 +76,24 @@ def test_lease_is_kept_for_as_long_as_the_predecessors_workers_arrive():
 
     assert not any(monitor.check_isolation(30 * time_s, 0, time_s) for time_s in range(40))
     assert monitor.check_isolation(30 * 39, 0, 60)
+
+
+def test_status_request_precedes_a_backlog_of_worker_messages(monkeypatch):
+    monkeypatch.setattr(call_queue, "TIME_SLICE_S", 0.0)
+
+    async def request_status():
+        server, client = CoordinatorServer(None, [], "name", has_standby=False), Mock()
+        for index in range(100):
+            registration = control.Register(build_worker_spec(str(index)), None, BitMap())
+            server.handle_message(Mock(), registration)
+        await asyncio.sleep(0)
+        server.handle_message(client, GetCluster())
+        while not client.send.called:
+            await asyncio.sleep(0)
+        await server.close()
+        return client.send.call_args.args[0]
+
+    assert len(asyncio.run(request_status()).workers) == 1
 
 
 def disconnect_workers_after_pause():

@@ -5,6 +5,7 @@ from statistics import fmean
 import pytest
 from pyroaring import BitMap
 
+from headrace.coordinator.scheduling.leases import LeaseTable
 from tests.support.fleet_harness import FleetHarness
 
 INPUT_COUNT = 10_000_000
@@ -65,6 +66,15 @@ def test_five_losses_of_a_third_isolate_no_input(worker_count, selects_oldest):
     assert (fleet.count_events("input_suspected"), fleet.drained_ids) == (0, set())
 
 
+@pytest.mark.xfail(strict=True, reason="a death's many inputs count as one chance of another loss")
+def test_five_losses_of_a_third_of_a_small_fleet_isolate_no_input():
+    fleet = FleetHarness(12, INPUT_COUNT, slot_count=16)
+
+    lose_thirds(fleet, 5)
+
+    assert fleet.drained_ids == set()
+
+
 @pytest.mark.parametrize("worker_count", [12, 48])
 def test_fatal_inputs_that_kill_a_third_at_once_get_their_entries(worker_count):
     fleet = start_fatal_inputs(worker_count)
@@ -95,6 +105,15 @@ def test_work_for_a_message_does_not_grow_with_the_fleet(count_lines):
         # A tick may visit each worker, and a commit each of its bundles.
         factor = LARGE_COUNT / SMALL_COUNT if name in ("Tick", "CommitFinished") else 1
         assert fmean(large_counts[name]) <= 1.5 * factor * fmean(small_counts[name]), name
+
+
+def test_holder_of_a_short_lease_is_found_without_visiting_its_neighbors():
+    leases = LeaseTable(BitMap(range(512)))
+    for position in range(0, 512, 2):
+        leases.add_lease(f"worker{position}", BitMap([position, position + 1]))
+    leases._positions_by_worker = {"worker8": leases.get_positions("worker8")}
+
+    assert leases.find_holders(BitMap([9])) == {"worker8": BitMap([9])}
 
 
 def test_work_after_mass_losses_does_not_grow_with_the_lost_inputs():

@@ -13,9 +13,13 @@ class CallQueue:
 
     One iteration of the loop can read thousands of sockets. If it also handled their messages,
     keepalives and renewals of the lease would be late enough for a standby to take over.
+
+    Attributes:
+        is_behind: The latest slice has ended before the last call.
     """
 
     def __init__(self) -> None:
+        self.is_behind = False
         self._loop = asyncio.get_running_loop()
         self._calls: deque[Callable[[], None]] = deque()
 
@@ -39,5 +43,6 @@ class CallQueue:
                 if time.monotonic() >= deadline_s:
                     break
         finally:
+            self.is_behind = bool(self._calls)
             if self._calls:
                 self._loop.call_soon(self._run_calls)

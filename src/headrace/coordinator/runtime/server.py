@@ -30,7 +30,14 @@ from headrace.coordinator.runtime.table_access import (
 from headrace.coordinator.worker_registry import MOVE_GRACE_S, SILENCE_THRESHOLD_S
 from headrace.protocol.messages.code import GetOriginalModules
 from headrace.protocol.messages.control import RunMessage, WorkerMessage
-from headrace.protocol.messages.requests import AwaitUpgrade, LeaseNotice, Request, Term
+from headrace.protocol.messages.requests import (
+    AwaitUpgrade,
+    GetCluster,
+    GetJob,
+    LeaseNotice,
+    Request,
+    Term,
+)
 from headrace.protocol.messages.status import ROUTINE_EVENT_KINDS, LogRecord
 from headrace.protocol.release import has_other_release_installed
 from headrace.protocol.transport.endpoints import Connection
@@ -148,7 +155,11 @@ class CoordinatorServer:
         self._state.close()
 
     def handle_message(self, connection: Connection, message: IncomingMessage) -> None:
-        self._inbox.add_call(partial(self._apply_message, connection, message))
+        if isinstance(message, GetJob | GetCluster) and self._inbox.is_behind:
+            # After a mass loss, the messages of the workers can wait for many seconds.
+            self._apply_message(connection, message)
+        else:
+            self._inbox.add_call(partial(self._apply_message, connection, message))
 
     def handle_close(self, connection: Connection) -> None:
         self._inbox.add_call(partial(self._remove_connection, connection))

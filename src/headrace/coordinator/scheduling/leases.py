@@ -8,6 +8,8 @@ from pyroaring import BitMap
 
 # Holders are indexed by blocks of positions, so finding them scans neither workers nor inputs.
 _BLOCK_SIZE = 512
+# A shorter lease is indexed by position, or a block would have hundreds of holders.
+_MIN_BLOCK_LEASE_COUNT = 32
 # The cluster works on this many distant parts of the manifest, which is often sorted by cost and
 # by prefix. The manifest's reader keeps a cursor for each. See journal/lease-order.md.
 STRIPE_COUNT = 4
@@ -37,6 +39,9 @@ class LeaseTable:
         self.exclusive = BitMap()
         self._positions_by_worker: dict[str, BitMap] = {}
         self._workers_by_block: dict[int, dict[str, None]] = {}
+        self._workers_by_position: dict[int, dict[str, None]] = {}
+        # The keys of `_workers_by_position`.
+        self._indexed_positions = BitMap()
         # The manifest may still gain positions.
         self.is_open = False
 
@@ -61,6 +66,8 @@ class LeaseTable:
         candidates: dict[str, None] = {}
         for block_start in _iterate_blocks(positions):
             candidates.update(self._workers_by_block.get(block_start, {}))
+        for position in positions & self._indexed_positions:
+            candidates.update(self._workers_by_position[position])
         return {
             worker_id: held & positions
             for worker_id in candidates
@@ -105,6 +112,11 @@ class LeaseTable:
         self.leased |= positions
         held = self._positions_by_worker.setdefault(worker_id, BitMap())
         held |= positions
+        if len(positions) < _MIN_BLOCK_LEASE_COUNT:
+            self._indexed_positions |= positions
+            for position in positions:
+                self._workers_by_position.setdefault(position, {})[worker_id] = None
+            return
         for block_start in _iterate_blocks(positions):
             self._workers_by_block.setdefault(block_start, {})[worker_id] = None
 
@@ -139,7 +151,8 @@ class LeaseTable:
         """Recompute the derived state and assert that it matches."""
         assert self.leased == BitMap.union(BitMap(), BitMap(), *self._positions_by_worker.values())
         assert self.find_holders(self.leased) == self._positions_by_worker
-        assert sorted(self._workers_by_block) == list(_iterate_blocks(self.leased))
+        assert self._workers_by_block.keys() <= set(_iterate_blocks(self.leased))
+        assert BitMap(self._workers_by_position) == self._indexed_positions <= self.leased
         assert self.available_count == len(self.available)
         assert not (self.leased | self.exclusive).intersect(self.available)
         assert (self.leased | self.available) <= self.outstanding
@@ -167,9 +180,19 @@ class LeaseTable:
             del self._positions_by_worker[worker_id]
         for block_start in _iterate_blocks(positions):
             if not held.range_cardinality(block_start, block_start + _BLOCK_SIZE):
-                del self._workers_by_block[block_start][worker_id]
-                if not self._workers_by_block[block_start]:
-                    del self._workers_by_block[block_start]
+                _remove_holder(self._workers_by_block, block_start, worker_id)
+        for position in positions & self._indexed_positions:
+            if not _remove_holder(self._workers_by_position, position, worker_id):
+                self._indexed_positions.remove(position)
+
+
+def _remove_holder(index: dict[int, dict[str, None]], key: int, worker_id: str) -> bool:
+    """Return whether `key` still has a holder in `index`."""
+    holders = index.get(key, {})
+    holders.pop(worker_id, None)
+    if not holders:
+        index.pop(key, None)
+    return bool(holders)
 
 
 def _iterate_blocks(positions: BitMap) -> Iterator[int]:
