@@ -1,6 +1,7 @@
 """Random and sequential access to the inputs of a source, in bounded memory."""
 
 import hashlib
+import math
 import os
 import secrets
 import threading
@@ -235,11 +236,14 @@ class Manifest:
             self._fragment_starts.append(input_count)
             self.input_count = input_count
 
-    def read_inputs(self, positions: BitMap) -> list[InputRecord]:
-        """Return the inputs at `positions`, in position order."""
-        records = []
+    def read_inputs(self, positions: BitMap, max_bytes: float = math.inf) -> list[InputRecord]:
+        """Return the inputs at `positions` in order, up to the block that exceeds `max_bytes`."""
+        records, size_bytes = [], 0
         for selected, rows in self.iterate_rows(positions):
-            records += rows.build_records(selected.tolist())
+            records += (block_records := rows.build_records(selected.tolist()))
+            size_bytes += sum([len(record.row) for record in block_records])
+            if size_bytes > max_bytes:
+                break
         return records
 
     def iterate_rows(self, positions: BitMap) -> Iterator[tuple[NDArray[np.int64], Block]]:

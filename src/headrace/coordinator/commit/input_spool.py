@@ -1,5 +1,6 @@
 """Random access to the inputs that a job leases out of manifest order."""
 
+import math
 import os
 import tempfile
 from pathlib import Path
@@ -51,9 +52,9 @@ class InputSpool:
         self._file.flush()
         self._positions, self._offsets = positions, np.cumsum(sizes, out=sizes)
 
-    def read_inputs(self, positions: BitMap) -> list[InputRecord]:
-        """Return the inputs at `positions`, in position order."""
-        records = self._manifest.read_inputs(positions - self._positions)
+    def read_inputs(self, positions: BitMap, max_bytes: float = math.inf) -> list[InputRecord]:
+        """Like `Manifest.read_inputs`. The copied inputs do not count toward `max_bytes`."""
+        records = self._manifest.read_inputs(positions - self._positions, max_bytes)
         if items := self._read_items(positions):
             records += [record for record, _ in items]
             records.sort(key=lambda record: record.position)

@@ -15,6 +15,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from headrace.coordinator import events
 from headrace.coordinator.commands import (
@@ -33,7 +34,7 @@ from headrace.coordinator.runtime.threads import SerialThread, ThreadPool, run_o
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
 from headrace.protocol.messages.admission import Admission
-from headrace.protocol.messages.control import GrantLease
+from headrace.protocol.messages.control import GrantLease, ReturnInputs
 from headrace.protocol.messages.job import InputRecord, JobSpec
 from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.source import ManifestSource
@@ -255,10 +256,17 @@ class RunDriver:
         if result is None:
             return []
         parts, total_bytes = result
-        record_bytes = total_bytes // len(lease.positions)
+        read_positions = BitMap(record.position for records in parts for record in records)
+        record_bytes = total_bytes // len(read_positions)
         if claimed_parts:
             self._handle_event(events.PartsClaimed(time.monotonic(), self._job_id, claimed_parts))
         self._handle_event(events.LeaseMeasured(time.monotonic(), self._job_id, record_bytes))
+        if unread_positions := lease.positions - read_positions:
+            # The worker does the same with the inputs beyond its own limit.
+            message = ReturnInputs(lease.run_id, unread_positions)
+            self._handle_event(
+                events.MessageReceived(time.monotonic(), lease.connection_id, message)
+            )
         return [GrantLease(lease.run_id, records) for records in parts]
 
     def abort_run(self) -> Awaitable[events.RunAborted | events.RunFinished]:

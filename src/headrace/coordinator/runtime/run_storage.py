@@ -1,6 +1,7 @@
 """Blocking operations on the manifest and the tables of one job. Importing this loads pyarrow."""
 
 import hashlib
+import math
 import tempfile
 import threading
 from contextlib import ExitStack, closing, suppress
@@ -31,6 +32,11 @@ from headrace.table.commit.preparation import PreparedTable, TablePrefetch
 from headrace.table.commit.record_chain import load_chain
 from headrace.table.delta.table_store import run_concurrently
 from headrace.table.maintenance.rewrite_pools import RewritePool
+from headrace.units import MIB
+
+MAX_LEASE_BYTES = 16 * MIB
+# Canaries and replays have fewer inputs, and cannot be returned.
+_MAX_WHOLE_COUNT = 256
 
 
 class RunStorage:
@@ -103,17 +109,23 @@ class RunStorage:
         return snapshot
 
     def read_inputs(self, lease: SendLease) -> list[InputRecord]:
-        """Return the inputs of `lease` in position order. The first table of each reads its row."""
+        """Return the inputs of `lease` in position order. The first table of each reads its row.
+
+        A lease is sized by the rows of the previous one. Where rows grow, the result therefore
+        lacks the inputs after `MAX_LEASE_BYTES` of each group.
+        """
         records = []
+        max_bytes = MAX_LEASE_BYTES if len(lease.positions) > _MAX_WHOLE_COUNT else math.inf
         for table_mask, positions in lease.groups.items():
             # A worker may request the row of an input that needs no table any more.
             first, *others = [self.tables[index] for index in iterate_tables(table_mask or 1)]
-            for record in first.read_inputs(positions, is_repetition=lease.is_repetition):
+            group = first.read_inputs(positions, max_bytes, is_repetition=lease.is_repetition)
+            for record in group:
                 record.table_mask = table_mask or 1
                 record.stored_parts = lease.stored_parts.get(record.position, ())
                 records.append(record)
             for table in others:
-                table.load_versions(positions)
+                table.load_versions(BitMap(record.position for record in group))
         if len(lease.groups) > 1:
             records.sort(key=lambda record: record.position)
         return records
@@ -129,6 +141,7 @@ class RunStorage:
             tables = [self.tables[index] for index in iterate_tables(table_mask or 1)]
             # The inputs of replays that the manifest lacks follow its last position.
             positions = positions[: positions.range_cardinality(0, tables[0].manifest.input_count)]
+            positions &= BitMap(records_by_position)
             group = [records_by_position[position] for position in positions]
             columns = [table.read_versions(positions) for table in tables]
             for record, *versions in zip(group, *columns, strict=True):

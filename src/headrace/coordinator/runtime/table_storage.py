@@ -1,5 +1,6 @@
 """Blocking operations on one table of a job. Importing this loads pyarrow."""
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -221,12 +222,14 @@ class TableStorage:
         else:
             raise build_replay_refusal(list(verdict.differences))
 
-    def read_inputs(self, positions: BitMap, *, is_repetition: bool = False) -> list[InputRecord]:
+    def read_inputs(
+        self, positions: BitMap, max_bytes: float = math.inf, *, is_repetition: bool = False
+    ) -> list[InputRecord]:
         """Return the inputs of a lease, and keep their versions while their blocks are decoded."""
         unlisted_records = self.replay_inputs.read_unlisted_inputs(positions, is_repetition)
         positions = positions - BitMap(record.position for record in unlisted_records)
-        records = self._inputs.read_inputs(positions)
-        self.load_versions(positions)
+        records = self._inputs.read_inputs(positions, max_bytes)
+        self.load_versions(BitMap(record.position for record in records))
         return self.replay_inputs.restore_source_schemas(records, is_repetition) + unlisted_records
 
     def read_versions(self, positions: BitMap) -> list[int]:
