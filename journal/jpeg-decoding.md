@@ -109,3 +109,48 @@ CPU time of the scaling with the AVX2 kernels, relative to today's, as the best 
 | Pillow's scaler | 1.31 | 1.16 | Slower here, and about equal on the EPYC |
 
 None is in the product. The targets need an antialiasing scaler in native code with SIMD. `cykooz.resizer` is one, and still has no wheel for Python 3.15.
+
+## A third round: what any scaler can gain
+
+`python -m benchmarks.comparison shards shards-s3` at `09ef4aea`: 40,000 images on 8 cores of an idle EPYC (Zen 3), with three jobs side by side. Rows/s of three runs.
+The first job of a series was often 5 to 20% slower than later ones, and the rows with today's scaler were such jobs. The last table corrects for that.
+
+| Engine | Local | MinIO at 20 ms |
+|---|---|---|
+| `DataLoader` with OpenCV | 4,194, 5,581, 5,429 | 3,936, 4,418, 4,454 |
+| `DataLoader` with Pillow | 2,655, 2,966, 3,059 | |
+| Headrace | 2,440, 2,876, 2,962 | 2,167, 2,783, 2,782 |
+| A spike with the same arithmetic in C and AVX2, and equal pixels | 3,421, 4,224, 4,075 | 3,793, 4,343, 4,097 |
+| A spike that copies pixels instead of scaling them | 5,294, 5,396, 4,174 | |
+
+The target of 1.0 is **missed**, at 0.55 (0.52 to 0.58) and 0.62 (0.55 to 0.63). **On local shards it needs a scaler that costs nothing.** A plain native one gives 0.76 there, and 0.96 on MinIO.
+
+Where the 2,780 core-µs of an image go in the median local run. OpenCV's loader takes 1,470.
+
+| Part | µs | How it was found |
+|---|---|---|
+| Scaling | about 1,270 | The difference from the spike without it |
+| The rest of the decoders' user time | about 980 | In a profile on a busy Zen 5: libjpeg 43%, loading the sample 8%, the output block 8%, messages 10%, headers 7%, and no other function over 3% |
+| Kernel | 95 | |
+| Supervisor; model; writer; coordinator | 58; 53; 36; 33 | |
+| Idle at the start | 180 | 0.9 s per job. The coordinator [digests local shards](bugs/replaced-file.md) for up to a second |
+| Other idle time and processes | 75 | |
+
+So the four other processes take 6.5% together, and no cost besides the scaler and libjpeg is worth over 4% of a long job.
+
+µs to decode and scale an image on a busy Zen 5 with OpenBLAS's AVX2 kernels, as the mean of each image's best of seven. libjpeg alone takes 518. All variants give equal pixels.
+
+| Scaler | µs | Whole job on the Zen 3, relative to today's on the same cores, without first jobs |
+|---|---|---|
+| Today's | 1,122 | |
+| Tiles of 16 rows; also two strips | 1,081; 1,071 | 0.95 to 1.05; 0.92 to 1.06 |
+| Matrix-vector products, which multiply few zeros and pack nothing. Output rows that are 1 to 16 apart have equally spaced windows, so they are one call on a strided view | 1,017 | 1.01 to 1.10, with the median 1.07 |
+| The same for the first pass, and weights for interleaved channels | 1,037 to 1,103 | |
+| Contiguous tiles, each transposed while it is in cache | 1,128 | |
+| The spike in C | 704 | |
+
+Planar channels were slower, and aligned buffers gained nothing. Blocks of columns that fit the cache changed the scaling of 12 MP from 25.7 to 22.5 ms at best, and the same setting made 1080p slower.
+
+None is in the product. The matrix-vector products would be a second scaler for small images only, and with the AVX-512 kernels they lose what they gain here: 411 µs against 341 for the scaling alone.
+Those kernels need no packing, and halve today's scaling from 675 µs. So check `OPENBLAS_CORETYPE` before comparing machines.
+What remains is a decision, not a search: compiled code, which this project has none of, or other pixels, which would end the replay of stored tables.
