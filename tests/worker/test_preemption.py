@@ -1,5 +1,7 @@
 """Executors that only wait do not keep the memory that a later stage needs."""
 
+import math
+
 import pytest
 
 from headrace.protocol.messages.control import GrantLease
@@ -55,7 +57,9 @@ def test_only_as_many_decoders_are_stopped_as_the_request_needs():
     driver = start_waiting_decoders()
 
     driver.request_heap("embed", 60 * MIB, 50 * MIB)
+    decoder_bytes = driver.state.ledger.get_heap(driver.executor_ids["decode"])
     driver.advance_time(8)
 
-    assert [name.partition("/")[0] for name in driver.killed_names] == ["decode"] * 2
+    stage_names = [name.partition("/")[0] for name in driver.killed_names]
+    assert stage_names == ["decode"] * math.ceil(50 * MIB / decoder_bytes)
     assert driver.list_messages(GrantAllocation)
