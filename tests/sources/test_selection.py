@@ -224,3 +224,34 @@ def test_checksum_column_must_be_selected():
 
     with pytest.raises(ConfigurationError, match="checksum_column='digest' is not among"):
         inputs.fetch(checksum_column="digest")
+
+
+@pytest.mark.parametrize("values", [{}, {"label": None, "views": None, "is_public": None}])
+@pytest.mark.parametrize(
+    ("options", "expected_ids"),
+    [
+        ({"filter": pc.field("label").isin(["cat"])}, ["a"]),
+        ({"filter": ~pc.field("label").isin(["cat"])}, ["b"]),
+        ({"filter": pc.field("label").is_null()}, ["b"]),
+        ({"filter": pc.field("views").isin([1]) & pc.field("is_public")}, ["a"]),
+        ({"filter": pc.starts_with(pc.field("label"), "c") & (pc.field("views") > 0.5)}, ["a"]),
+        ({"columns": ["label"]}, ["a", "b"]),
+        ({"unique_by": "label"}, ["a", "b"]),
+    ],
+)
+def test_json_file_may_have_no_value_of_a_selected_key(tmp_path, values, options, expected_ids):
+    rows = [{"id": "a", "label": "cat", "views": 1, "is_public": True}, {"id": "b", **values}]
+    for row in rows:
+        (tmp_path / f"{row['id']}.jsonl").write_text(json.dumps(row))
+    source = hr.read_manifest(f"{tmp_path}/*.jsonl", id_column="id", **options).source
+
+    assert read_ids(source, tmp_path) == expected_ids
+
+
+def test_filter_excludes_the_null_partition(tmp_path):
+    for input_id, value in {"a": "cat", "b": "__HIVE_DEFAULT_PARTITION__"}.items():
+        (directory := tmp_path / "m" / f"label={value}").mkdir(parents=True)
+        pq.write_table(pa.table({"id": [input_id]}), directory / "0.parquet")
+    options = {"id_column": "id", "filter": pc.field("label").isin(["cat"])}
+
+    assert read_ids(hr.read_manifest(tmp_path / "m", **options).source, tmp_path) == ["a"]

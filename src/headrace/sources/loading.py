@@ -26,7 +26,7 @@ from headrace.sources.file_stamps import FileStamps
 from headrace.sources.fragments import Fragment, build_spooled_fragment
 from headrace.sources.listing import expand_pattern
 from headrace.sources.manifest_files import load_manifest_files
-from headrace.sources.selection import apply_selection
+from headrace.sources.selection import apply_selection, list_stored_names
 from headrace.sources.spool import Spool
 from headrace.sources.versions import (
     ListedFile,
@@ -83,7 +83,10 @@ def _select_inputs(fragments: list[Fragment], selection: Selection) -> list[Frag
     if selection == Selection():
         return fragments
     with ThreadPoolExecutor(_SELECTION_THREAD_COUNT) as pool:
-        return list(pool.map(partial(apply_selection, selection=selection), fragments))
+        names = list(pool.map(list_stored_names, fragments))
+        all_names = dict.fromkeys(name for item in names for name in item)
+        select = partial(apply_selection, selection=selection, all_names=all_names)
+        return list(pool.map(select, fragments, names))
 
 
 def _spool_listing(

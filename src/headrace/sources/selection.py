@@ -3,19 +3,21 @@
 import math
 import re
 from collections.abc import Collection, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, islice, product
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from headrace.partitions import group_batches
 from headrace.protocol.messages.source import RowFilter, Selection
 from headrace.sources.blocks import Block
-from headrace.sources.columns import JSON_COLUMN, find_column
+from headrace.sources.columns import JSON_COLUMN, find_column, normalize_name
 from headrace.sources.failures import translate_errors
 from headrace.sources.filters import decode_filter, evaluate_filter
 from headrace.sources.fragments import Fragment, RowGroup, read_footer
@@ -26,6 +28,7 @@ from headrace.units import MIB
 _ADDED_COLUMNS = ("input_id", "uri")
 # Each evaluation builds the hash table of an `isin` again.
 _FILTER_BYTES = 32 * MIB
+_NULL_COLUMN_TYPES = (pa.string(), pa.int64(), pa.float64(), pa.bool_())
 _MAX_DISPLAYED_FILTER_LENGTH = 300
 _FRACTION_PATTERN = re.compile(r"-?\d+\.\d+")
 _CAST_OPTION_PATTERN = re.compile(r", allow_\w+=false")
@@ -35,15 +38,35 @@ _CAST_REMEDY = (
 )
 
 
-def apply_selection(fragment: Fragment, selection: Selection) -> Fragment:
-    """Return `fragment` with only the selected rows and columns, or raise `ManifestError`."""
+def list_stored_names(fragment: Fragment) -> list[str]:
+    """Return the columns of the user's file, or the keys of all its JSON objects."""
+    if not fragment.row_groups:
+        return []
+    with translate_errors(fragment.name):
+        names = read_footer(fragment.file)[0].names
+        return _list_json_keys(fragment) if JSON_COLUMN in names else names
+
+
+def apply_selection(
+    fragment: Fragment, stored_names: list[str], selection: Selection, all_names: Collection[str]
+) -> Fragment:
+    """Return `fragment` with only the selected rows and columns, or raise `ManifestError`.
+
+    Args:
+        stored_names: The result of `list_stored_names`.
+        all_names: Those of all fragments. Spark omits a JSON key whose value is null, so a file
+            may lack it in all rows.
+    """
     if not fragment.row_groups:
         return fragment
     with translate_errors(fragment.name):
         stored_schema = read_footer(fragment.file)[0]
         is_json = JSON_COLUMN in stored_schema.names
-        stored_names = _list_json_keys(fragment) if is_json else stored_schema.names
         names = list(dict.fromkeys([*stored_names, *fragment.partition]))
+        if is_json:
+            own_names = {*map(normalize_name, names), *_ADDED_COLUMNS}
+            spellings = {normalize_name(name): name for name in all_names}
+            names += [name for key, name in spellings.items() if key not in own_names]
         unique_columns = [find_column(names, "unique_by", name) for name in selection.unique_by]
         fragment = replace(fragment, is_json=is_json)
         selected_fragment = replace(fragment, unique_columns=unique_columns)
@@ -128,7 +151,7 @@ def _filter_rows(
             tables = (_promote_table(table, schema) for table in iterate_tables())
         batches = (batch for table in tables for batch in table.to_batches())
         tables = prefetch_items(group_batches(batches, _FILTER_BYTES))
-        masks = [pa.array(evaluate_filter(expression, table)) for table in tables]
+        masks = [pa.array(_evaluate_with_nulls(expression, table)) for table in tables]
     except (pa.ArrowException, ValueError) as error:
         text = _CAST_OPTION_PATTERN.sub("", " ".join(str(expression).split()))
         text = text[:_MAX_DISPLAYED_FILTER_LENGTH]
@@ -144,6 +167,22 @@ def _filter_rows(
         if row_count := group_mask.true_count:
             row_groups.append(replace(group, row_count=row_count, mask=group_mask))
     return row_groups
+
+
+def _evaluate_with_nulls(expression: pc.Expression, rows: pa.Table) -> NDArray[np.bool_]:
+    """Give each column without a value a type that `expression` accepts. Any has one result."""
+    try:
+        return evaluate_filter(expression, rows)
+    except pa.ArrowException:
+        indexes = [index for index, item in enumerate(rows.schema) if item.type == pa.null()]
+        combinations = product(_NULL_COLUMN_TYPES, repeat=len(indexes)) if indexes else ()
+        for types in islice(combinations, len(_NULL_COLUMN_TYPES) ** 3):
+            for index, column_type in zip(indexes, types, strict=True):
+                column = pa.nulls(len(rows), column_type)
+                rows = rows.set_column(index, rows.column_names[index], column)
+            with suppress(pa.ArrowException):
+                return evaluate_filter(expression, rows)
+        raise
 
 
 def _iterate_tables(fragment: Fragment, stored_names: dict[str, str]) -> Iterator[pa.Table]:
