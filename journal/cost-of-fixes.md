@@ -45,4 +45,4 @@ lowered the rows computed per committed row from 1.015-1.035 to 1.007-1.012.
 | Archive, bytes read per byte stored | 1.21, 1.03, 1.09 | 1.14, 1.22, 1.43 |
 
 `weekly` has one worker and shows no cost. The archive's jobs took 32 to 54 s for 7 to 18 recordings, so their start, their end and the seed dominate, and the medians of 0.72 and 0.71 settle nothing.
-Its worst run and its bytes suggest a cost of the first job's comparison, in which each worker decodes one recording again. That was not traced.
+Its worst run and its bytes suggest a cost of the first job's comparison, in which each worker decodes one recording again. That was [traced later](bugs/check-latency-and-cost.md).

@@ -35,7 +35,8 @@ def count_parts(executor: Executor, task: RunTask, attempt_id: int, row: Row) ->
     scenario = executor.scenario
     if not scenario.stages[row.stage_index].is_splittable or row.part_index is not None:
         return 0
-    if _get_options(task, attempt_id).is_unsplit:
+    options = _get_options(task, attempt_id)
+    if options.is_unsplit or (attempt_id in task.replay_ids and not options.replay_role):
         return 0
     part_count = math.ceil(scenario.inputs[row.position].row_count / scenario.part_rows)
     return part_count if part_count > 1 else 0

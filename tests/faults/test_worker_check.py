@@ -253,3 +253,35 @@ def test_check_computes_only_the_first_rows_of_a_long_input(job, cluster, tmp_pa
     (tmp_path / "end").touch()
     assert submitted.wait(TIMEOUT_S).message == ""
     assert 16 <= (tmp_path / "late-rows").stat().st_size < 20_000
+
+
+def test_check_runs_the_parts_of_a_long_input_one_after_another(job, cluster, tmp_path):
+    def log_step(text):
+        if "IS_LATE" in os.environ:
+            with open(tmp_path / "late-steps", "a") as file:
+                file.write(text)
+            time.sleep(0.01)
+
+    def split_input(row):
+        for index in range(200 if row["item"] == "long" else 0):
+            log_step("s")
+            yield {"index": index}
+        time.sleep(0 if row["item"] == "long" or (tmp_path / "end").exists() else 0.2)
+
+    def decode(part):
+        log_step("d")
+        return [{"index": part["index"]}] * 8
+
+    job.add_worker()
+    for items in (["long"], ["long", *map(str, range(5000))]):
+        rows = hr.from_items(items).flat_map(decode, split=split_input)
+        submitted = cluster.client.submit(rows.write_delta(job.table_path))
+        if len(items) == 1:
+            submitted.wait(TIMEOUT_S)
+    cluster.wait_until(lambda: (s := submitted.get_status()).state == "running" and not s.message)
+
+    job.wait_for_lease(job.add_worker(IS_LATE="1"))
+
+    (tmp_path / "end").touch()
+    assert submitted.wait(TIMEOUT_S).message == ""
+    assert (tmp_path / "late-steps").read_text().startswith("sdsd")

@@ -183,6 +183,8 @@ class InputSplitter:
         self._is_whole_input = self._stores_parts = self._is_dry_run = False
         # The segment is a canary's input, of which this attempt has any slice but the last.
         self._is_early_slice = False
+        # Whether only the first rows are needed. Queued parts would each start a download.
+        self._is_prefix = False
         self._row_count = 0
         self._table_mask = 1
 
@@ -205,6 +207,7 @@ class InputSplitter:
         self._table_mask, self._is_dry_run = segment.table_mask, is_dry_run
         self._options = (task.split_options or {}).get(segment.attempt_id, SplitOptions())
         is_canary = segment.attempt_id in task.canary_ids and not self._options.replay_role
+        self._is_prefix = is_canary and segment.attempt_id in task.replay_ids
         is_discarded = is_dry_run or is_canary
         has_parts = bool(self._table_mask & ~self._stage.ordered_table_mask)
         self._is_early_slice = self._is_whole_input and any(
@@ -230,6 +233,8 @@ class InputSplitter:
         if self._instance.split is not None:
             is_splittable = self._is_whole_input and not self._options.is_unsplit
             is_splittable &= self._stores_parts or not self._is_ordered
+            if is_splittable and self._is_prefix:
+                return self._run_stage(self._iterate_split_rows(row))
             return self._call_split_function(row) if is_splittable else self._run_unsplit([row])
         decoder: Any = self._instance.function
         units = None if self._is_whole_input else pop_part_units(row)
@@ -237,6 +242,9 @@ class InputSplitter:
         if "plan_split" in vars(type(decoder)) and not (self._is_ordered or self._is_unsplit(row)):
             is_needed = self._is_whole_input or self._task.min_part_count > 1
             split = decoder.plan_split(row) if is_needed else None
+            if split and self._is_prefix and len(split.costs_s):
+                ranges = plan_ranges(compute_weights(split, self._part_rows), [])
+                return self._run_stage(split.build_part(item.start, item.stop) for item in ranges)
             if split and (rows := self._divide_units(row, split, units)) is not None:
                 return self._run_part(rows[0], pop_part_units(rows[0])) if rows else iter(())
             if not self._is_whole_input:

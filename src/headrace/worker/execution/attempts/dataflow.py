@@ -372,13 +372,17 @@ class Dataflow:
         return attempt is None or attempt.is_whole
 
     def requeue_segments(self, stage_index: int, segments: list[Segment]) -> None:
-        """Return unprocessed segments to the front of their queue."""
+        """Return unprocessed segments to the front of their queue, but not before urgent ones."""
         self.release_segments([segment for segment in segments if self.is_obsolete(segment)])
         segments = [segment for segment in segments if not self.is_obsolete(segment)]
         if (suspects := self.suspect_queues.get(stage_index)) is not None:
             suspects.extend([segment for segment in segments if segment.is_suspect])
             segments = [segment for segment in segments if not segment.is_suspect]
-        self.queues[stage_index].prepend(segments)
+        queue = self.queues[stage_index]
+        if self.expedited_ids and stage_index not in self.converging_indexes:
+            queue.insert_after([s for s in segments if not self._is_urgent(s)], self._is_urgent)
+            segments = list(filter(self._is_urgent, segments))
+        queue.prepend(segments)
 
     def copy_segments(self, segments: list[Segment], table_mask: int = ALL_TABLES) -> list[Segment]:
         """Return segments for the rows of `table_mask`, with their own references to the blocks."""
@@ -524,6 +528,12 @@ class Dataflow:
 
     def _is_expedited(self, segment: Segment) -> bool:
         return segment.attempt_id in self.expedited_ids
+
+    def _is_urgent(self, segment: Segment) -> bool:
+        """Return whether `enqueue_segments` puts it before all ordinary segments."""
+        return self._is_expedited(segment) and (
+            not segment.path or self.attempts[segment.attempt_id].role in CANARY_ROLES
+        )
 
     def _is_surplus(self, attempt: Attempt) -> bool:
         """Return whether to drop the further rows of a replay that ends once its file is uploaded.

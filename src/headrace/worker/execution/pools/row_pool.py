@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import cached_property
 
 from headrace.protocol.messages.executor import MarkUnits, RunTask, ShareTask, TaskDone
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.units import MIB
 from headrace.worker.commands import SendToExecutor
@@ -189,7 +190,8 @@ class RowPool(Pool):
             self._backpressure_s = self.context.now_s
             return False
         has_room = self.has_output_room(executor.tasks.values(), self._surplus_level)
-        if not has_room and self._count_older_tasks(executor) >= self.plan.running_count:
+        is_surplus = not has_room and self._count_older_tasks(executor) >= self.plan.running_count
+        if is_surplus and not any(self._is_check(t.segments[0]) for t in executor.tasks.values()):
             return False
         is_paused = executor.emitting_id in self.flow.find_paused_attempts(self.stage_index)
         return not is_paused and (executor.is_running or self._may_use_core())
@@ -214,6 +216,14 @@ class RowPool(Pool):
             running_count = sum([len(other.tasks) for other in self.executors])
             add_split_options(self.context, self.flow, self.split_index, task, running_count)
         self._send_task(executor, task, task.batch_rows)
+
+    def _is_check(self, segment: Segment) -> bool:
+        """Return whether `segment` is that of a replay which ends after its first rows.
+
+        Before an ordered stage it does not count: its rows would wait there, and only take memory.
+        """
+        attempt = None if self.flow.reorder_queues else self.flow.attempts.get(segment.attempt_id)
+        return bool(attempt and attempt.options and attempt.options.max_row_count)
 
     def _count_older_tasks(self, executor: ExecutorState) -> int:
         task_id = min(executor.tasks, default=0)  # Task ids count up.
@@ -260,6 +270,8 @@ class RowPool(Pool):
             return False
         if self._awaits_queued_parts:
             return False
+        if starts_inputs and self._is_check(next(iter(self.queue))):
+            return True  # The running inputs may keep the next queue full for hours.
         # An input that is begun holds memory and cannot move, so a surplus executor waits longer.
         is_surplus = self._is_source and busy_count >= self.plan.running_count
         max_level = self._surplus_level if is_surplus else 1
