@@ -26,7 +26,7 @@ class WorkerHost(Host):
         self.spec = replace(spec, worker_id=worker_id)
         self.run: RunHost | None = None
         self._control_socket: Socket | None = None
-        self._is_draining = False
+        self._is_draining = self._has_requested_exit = False
         self._leaving_run: RunHost | None = None
         self._leave_deadline_s = 0.0
         self._connect_to_coordinator()
@@ -61,7 +61,7 @@ class WorkerHost(Host):
 
     def handle_close(self, socket: Socket) -> None:
         if socket is self._control_socket:
-            self._control_socket = None
+            self._control_socket, self._has_requested_exit = None, False
             if self.run:
                 self.run.post_event(events.CoordinatorLost())
             self._connect_to_coordinator()
@@ -78,7 +78,14 @@ class WorkerHost(Host):
         ):
             self._leave_run()
         if self._is_draining and (self.run is None or self.run.state.is_drained):
+            self._exit_if_allowed()
+
+    def _exit_if_allowed(self) -> None:
+        if not (self.run and self.run.state.must_request_exit and self._control_socket):
             self.kill()
+        elif not self._has_requested_exit:
+            self._has_requested_exit = True
+            self.send_to_coordinator(control.RequestExit(self.run.start.run_id))
 
     def _connect_to_coordinator(self) -> None:
         address = self.world.coordinator_address

@@ -34,6 +34,8 @@ Under a quota of 50 calls per 30 s, a first job of one input of 200 rows on two 
 **Limits.** With more than 7 workers in a stage, the voters are a sample. Outputs without rows are committed unchecked once most voters agree that an input has none.
 A part's file does not name its workers. If a differing worker and the coordinator both die between its first part and its check, the next coordinator uses that part.
 
+Later entries end some of these costs and limits: [drains, losses and parts](first-rows.md), and [outputs without rows](first-commit-empty-outputs.md).
+
 A second independent test of the cluster found four ways in which a differing worker is the only voter. All rows of its table were then wrong. The second is fixed, and the others have `xfail` tests.
 
 | The other workers | Cause |

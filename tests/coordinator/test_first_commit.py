@@ -1,11 +1,15 @@
 """Workers that join before a table has rows work at once, and must match each other to commit."""
 
 import itertools
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
-from headrace.coordinator import commands, events
+from headrace.coordinator import commands
+from headrace.coordinator.machine import Coordinator
+from headrace.coordinator.replay.routes import RoutePlanner
+from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.jobs import HISTORY_SAVE_INTERVAL_S
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
@@ -42,6 +46,12 @@ class Cluster(ReplayCluster):
         )
         return part
 
+    def report_first_rows(self, worker_id, peer_ids=()):
+        [position] = self.request_lease(worker_id, 1)
+        producer_ids = self.list_producers([worker_id, *peer_ids])
+        self.send_message(worker_id, control.ReportFirstRows(RUN_ID, 0, 1, position, producer_ids))
+        return producer_ids
+
     def list_excluded_ids(self):
         workers = self.machine.get_status().workers
         return [item.spec.worker_id for item in workers if item.fault]
@@ -71,6 +81,83 @@ def test_lone_worker_commits_while_it_drains():
     cluster.finish_inputs("a")
 
     assert len(cluster.table.outputs) == 1
+
+
+@pytest.mark.parametrize("draining_ids", ["a", "x", "abx"])
+def test_draining_workers_are_compared(draining_ids):
+    cluster = Cluster().start_first_job("abx")
+    for worker_id in "abx":
+        cluster.request_lease(worker_id, 1)
+    for worker_id in draining_ids:
+        cluster.send_message(worker_id, control.AnnounceDrain(RUN_ID))
+
+    positions = cluster.finish_inputs("xa")
+    cluster.run_workers(10)
+
+    assert list(cluster.table.outputs) == [positions["a"]]
+
+
+def test_draining_worker_of_a_later_stage_is_compared():
+    cluster = Cluster()
+    cluster.connect_worker("d", resources={})
+    for worker_id in "ef":
+        cluster.connect_worker(worker_id, stage_names=["embed", "write"])
+    cluster.start_first_job([]).request_lease("d", 1)
+    for worker_id in "def":
+        cluster.send_message(worker_id, control.AnnounceDrain(RUN_ID))
+
+    cluster.finish_input("d", ["e"])
+    cluster.run_workers(5)
+
+    assert len(cluster.table.outputs) == 1
+
+
+@pytest.mark.parametrize("has_lease", [False, True])
+def test_unmatched_worker_may_exit_once_no_leased_input_depends_on_it(has_lease):
+    cluster = Cluster().start_first_job("ab")
+    if has_lease:
+        cluster.request_lease("a", 1)
+
+    cluster.send_message("b", control.AnnounceDrain(RUN_ID))
+    cluster.send_message("b", control.RequestExit(RUN_ID))
+    cluster.run_workers(2)
+
+    assert bool(cluster.take_messages("b", control.AllowExit)) != has_lease
+    if has_lease:
+        cluster.finish_input("a", ["b"])
+        cluster.run_workers(2)
+        assert (len(cluster.table.outputs), len(cluster.take_messages("b", control.AllowExit))) == (
+            1,
+            1,
+        )
+
+
+def test_selection_of_a_helper_visits_no_more_workers_in_a_larger_cluster(monkeypatch):
+    call_counts, has_share = Counter(), CallLimits.has_share
+
+    def count_call(*arguments):
+        call_counts[worker_count] += 1
+        return has_share(*arguments)
+
+    def count_visit(*arguments):
+        call_counts[worker_count] += 1
+        return is_candidate(*arguments)
+
+    is_candidate = RoutePlanner.is_candidate
+    monkeypatch.setattr(CallLimits, "has_share", count_call)
+    monkeypatch.setattr(RoutePlanner, "is_candidate", count_visit)
+    monkeypatch.setattr(Coordinator, "check_invariants", lambda _: None)
+    for worker_count in (150, 600):
+        cluster = Cluster(1000, input_s=1.0)
+        for index in range(worker_count):
+            cluster.connect_worker(f"d{index}", resources={})
+            cluster.connect_worker(f"e{index}", stage_names=["embed", "write"])
+        cluster.start_first_job([]).request_lease("d0", 1)
+        cluster.advance_time(0.1)
+        cluster.finish_input("d0", ["e0"])
+        cluster.run_workers(4)
+
+    assert call_counts[600] < 6 * call_counts[150]
 
 
 def test_all_workers_get_inputs_at_once_and_check_one_input_each():
@@ -224,11 +311,11 @@ def test_outputs_without_rows_are_committed_and_exempt_no_worker():
     assert list(cluster.table.outputs - empty_positions) == [positions["b"]]
 
 
-@pytest.mark.xfail(strict=True, reason="one vote on an input without rows exempts later ones")
-def test_differing_worker_commits_no_empty_output_after_an_input_without_rows():
+@pytest.mark.parametrize("first_id", "ax")
+def test_differing_worker_commits_no_empty_output_after_an_input_without_rows(first_id):
     cluster = Cluster().start_first_job(["a", "b", "x"])
     cluster.compute_row = lambda *_: None
-    empty_positions = cluster.finish_input("a", row=None).bundle.positions
+    empty_positions = cluster.finish_input(first_id, row=None).bundle.positions
     cluster.run_workers(5)
     del cluster.compute_row
 
@@ -236,6 +323,38 @@ def test_differing_worker_commits_no_empty_output_after_an_input_without_rows():
     cluster.run_workers(10)
 
     assert cluster.table.outputs == empty_positions
+
+
+def test_each_bundle_without_rows_costs_one_input_on_one_other_worker():
+    worker_ids = list(map(str, range(50)))
+    cluster = Cluster(input_s=2.0).start_first_job(worker_ids)
+    cluster.compute_row = lambda *_: None
+    for worker_id in worker_ids[:3]:
+        cluster.request_lease(worker_id, 1)
+    cluster.advance_time(0.1)
+
+    for worker_id in worker_ids[:3]:
+        previous_count = cluster.replay_counts[worker_id].total()
+        cluster.finish_input(worker_id, row=None)
+        cluster.run_workers(4)
+        assert cluster.replay_counts[worker_id].total() == previous_count
+
+    assert len(cluster.table.outputs) == 3
+    assert sum(counts.total() for counts in cluster.replay_counts.values()) == 3
+
+
+def test_majority_confirms_an_empty_output_that_a_differing_worker_disputes():
+    cluster = Cluster().start_first_job(["a", "b", "x"])
+    cluster.compute_row = lambda request, _: (
+        WRONG_ROW if request.options.hosts[0].worker_id == "x" else None
+    )
+
+    for _ in range(6):
+        cluster.finish_input("a", row=None)
+        cluster.run_workers(5)
+
+    assert cluster.replay_counts["x"]
+    assert len(cluster.table.outputs) == 6
 
 
 def test_worker_that_drops_all_rows_commits_no_output():
@@ -283,18 +402,41 @@ def test_parts_of_a_lone_worker_are_deleted_if_it_is_outvoted_later():
     assert cluster.deleted_parts == [part]
 
 
-@pytest.mark.xfail(strict=True, reason="a part's file does not name the workers of its rows")
-def test_new_coordinator_uses_no_part_of_a_lost_unmatched_worker():
+@pytest.mark.parametrize("peer_id", ["b", "x", "lost"])
+def test_first_rows_are_accepted_once_all_their_workers_have_matched(peer_id):
+    cluster = Cluster().start_first_job(["a", "b", "c", "x", "lost"])
+    producer_ids = cluster.report_first_rows("a", [peer_id])
+    assert not cluster.take_messages("a", control.ResolveFirstRows)
+
+    cluster.disconnect_worker("lost")
+    cluster.run_workers(10)
+
+    [answer] = cluster.take_messages("a", control.ResolveFirstRows)
+    assert answer.accepted_ids == (producer_ids if peer_id == "b" else set())
+    assert cluster.list_excluded_ids() == ["x"]
+
+
+def test_first_rows_of_a_lone_worker_are_accepted_without_a_replay():
+    cluster = Cluster().start_first_job(["a"])
+
+    producer_ids = cluster.report_first_rows("a")
+
+    [answer] = cluster.take_messages("a", control.ResolveFirstRows)
+    assert (answer.accepted_ids, cluster.canaries["a"]) == (producer_ids, [])
+
+
+def test_voters_whose_executors_run_long_inputs_keep_their_votes_and_block_no_new_worker():
     cluster = Cluster().start_first_job(["x", "a", "b"])
-    part = cluster.store_part("x")
+    cluster.hanging_ids.update("ab")
+    cluster.report_first_rows("a")
+    cluster.run_workers(200)
+    cluster.connect_worker("c")
+    assert cluster.request_lease("c", 1)
 
-    cluster.restart_coordinator()
-    for worker_id in "ab":
-        cluster.reconnect_worker(worker_id)
-    cluster.send_event(events.PartsClaimed, RUN_ID, [part])  # It has listed the store.
-    cluster.run_workers(30)
+    cluster.hanging_ids.clear()
+    cluster.run_workers(10)
 
-    assert cluster.deleted_parts == [part]
+    assert cluster.list_excluded_ids() == ["x"]
 
 
 def test_new_coordinator_holds_the_same_bundles():
@@ -351,6 +493,19 @@ def test_new_coordinator_waits_only_for_absent_workers_and_until_a_deadline(work
     cluster.run_workers(duration_s)
 
     assert len(cluster.table.outputs) == 1
+
+
+def test_only_worker_that_returns_after_a_takeover_runs_no_replay():
+    cluster = Cluster().start_first_job(["a", "b"])
+    cluster.run_workers(HISTORY_SAVE_INTERVAL_S)
+    cluster.restart_coordinator()
+    cluster.reconnect_worker("b")
+    cluster.run_workers(2)
+
+    cluster.store_part("b")
+    cluster.run_workers(12)
+
+    assert not cluster.replay_counts["b"]
 
 
 def test_only_working_voter_commits_and_counts_as_unchecked():

@@ -319,6 +319,8 @@ class Run:
             case control.ReportParts():
                 for table_index in self.tables.handle_parts(worker_id, message, time_s):
                     self._record_upload(worker_id, table_index, time_s)
+            case control.ReportFirstRows():
+                self.tables[message.table_index].handle_first_rows(worker_id, message)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
             case control.ReportScan():
@@ -331,9 +333,14 @@ class Run:
             case control.AnnounceDrain():
                 self._pairing.draining_ids.add(worker_id)
                 self._retire_worker(worker_id, time_s)
+                if self._admissions.is_on_probation(worker_id):
+                    self._membership.add_draining_worker(spec)
+                else:
+                    self._end_replays(worker_id, time_s)
             case control.RequestExit():
                 self._exiting_ids.add(worker_id)
-                self.rewrites.add_writer(spec, time_s)
+                if spec.can_run(self._spec.stages[-1]):
+                    self.rewrites.add_writer(spec, time_s)
             case _:
                 assert_never(message)
         self.tables.reject_proven_inputs(time_s)
@@ -643,13 +650,15 @@ class Run:
         if spec and worker_id not in self._job.exclusions:
             self._hosts.expect_return(spec, time_s)
         self._membership.remove_worker(worker_id)
-        self._admissions.remove_worker(worker_id)
         self._growth.scans.remove_worker(worker_id)
         self.rewrites.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
-        self._canaries.remove_worker(worker_id, time_s)
         self._escalation.suspects.remove_worker(worker_id)
+
+    def _end_replays(self, worker_id: str, time_s: float) -> None:
+        self._admissions.remove_worker(worker_id)
+        self._canaries.remove_worker(worker_id, time_s)
 
     def _admit_worker(self, worker_id: str, admission: control.Admission) -> None:
         self._outbox.send_message(worker_id, control.AdmitWorker(self.run_id, admission))
@@ -659,28 +668,33 @@ class Run:
     def _restart_if_unchecked(self, worker_id: str, time_s: float) -> None:
         """Let a worker join again before it learns of a share of a stage that it has never run."""
         if self._admissions.has_unchecked_share(worker_id):
-            self._restart_worker(self._membership.workers[worker_id], time_s)
+            self._restart_worker(self._membership.get_spec(worker_id), time_s)
 
     def _restart_worker(self, spec: WorkerSpec, time_s: float) -> None:
+        is_draining = spec.worker_id in self._membership.draining
         self._evict_worker(spec.worker_id, time_s)
         self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
-        self.add_worker(spec, None, time_s, has_module_archive=False)
+        if not is_draining:
+            self.add_worker(spec, None, time_s, has_module_archive=False)
 
     def _expects_larger_writer(self, memory_bytes: int) -> bool:
         write_index = len(self._spec.stages) - 1
         return self._hosts.expects_larger_budget(write_index, memory_bytes, self._tick_s)
 
     def _allow_exits(self) -> None:
+        """A worker on probation stays while a leased input may have its rows, or need its vote."""
         for worker_id in sorted(self._exiting_ids):
-            self.rewrites.remove_worker(worker_id)
-            self._outbox.send_message(worker_id, control.AllowExit(self.run_id))
-        self._exiting_ids.clear()
+            if not (self.leases.leased and self._admissions.awaits_comparison(worker_id)):
+                self._exiting_ids.remove(worker_id)
+                self.rewrites.remove_worker(worker_id)
+                self._outbox.send_message(worker_id, control.AllowExit(self.run_id))
 
     def _evict_worker(self, worker_id: str, time_s: float) -> None:
         self._exiting_ids.discard(worker_id)
         self.agreement.remove_worker(worker_id)
         self._delivery.remove_worker(worker_id)
         self._retire_worker(worker_id, time_s)
+        self._end_replays(worker_id, time_s)
         self._pairing.draining_ids.discard(worker_id)
         self._progress.statistics.remove_worker(worker_id)
         self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id), is_lost=True)

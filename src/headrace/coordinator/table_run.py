@@ -31,6 +31,7 @@ from headrace.coordinator.logs import name_table
 from headrace.coordinator.observation_records import ObservationRecord
 from headrace.coordinator.replay.admissions import Admissions
 from headrace.coordinator.replay.job_replay import JobReplay
+from headrace.coordinator.replay.probation import Report
 from headrace.coordinator.replay.routes import RoutePlanner
 from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.replay.samples import Sample
@@ -41,7 +42,13 @@ from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.pending_tables import PendingTables
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.messages.control import ReportBundle, ReportParts, ResolveBundle
+from headrace.protocol.messages.control import (
+    ReportBundle,
+    ReportFirstRows,
+    ReportParts,
+    ResolveBundle,
+    ResolveFirstRows,
+)
 from headrace.protocol.messages.job import TableTarget, WorkerSpec
 
 TableEvent = AuditFinished | CommitFinished | SampleSelected | OutputsCompared | VerdictApplied
@@ -240,6 +247,10 @@ class TableRun:
             return True
         return self._accept_parts(report, time_s)
 
+    def handle_first_rows(self, worker_id: str, report: ReportFirstRows) -> None:
+        if not self.checks.probation.hold_report(worker_id, report):
+            self._resolve_first_rows(worker_id, report, report.producer_ids)
+
     def release_held_reports(self, time_s: float) -> None:
         probation = self.checks.probation
         for worker_id, report, _ in probation.take_rejected_reports():
@@ -247,6 +258,8 @@ class TableRun:
         for worker_id, report, _ in probation.take_released_reports(is_complete=self.is_complete):
             if isinstance(report, ReportBundle):
                 self._accept_bundle(worker_id, report, time_s)
+            elif isinstance(report, ReportFirstRows):
+                self._resolve_first_rows(worker_id, report, report.producer_ids)
             else:
                 self._accept_parts(report, time_s)
         if self.held_reports and self.may_commit:
@@ -308,8 +321,17 @@ class TableRun:
             self._services.failures.record_progress(report.position)
         return has_grown
 
-    def _reject_report(self, worker_id: str, report: ReportBundle | ReportParts) -> None:
+    def _resolve_first_rows(
+        self, worker_id: str, report: ReportFirstRows, accepted_ids: frozenset[int]
+    ) -> None:
+        answer = ResolveFirstRows(report.run_id, self.index, report.attempt_id, accepted_ids)
+        self._services.outbox.send_message(worker_id, answer)
+
+    def _reject_report(self, worker_id: str, report: Report) -> None:
         """Discard rows of a worker that has differed, or has left before it was compared."""
+        if isinstance(report, ReportFirstRows):
+            self._resolve_first_rows(worker_id, report, frozenset())
+            return
         if isinstance(report, ReportParts):
             rejection = ReportParts(report.run_id, report.position, [], report.stored_parts)
             self.parts.handle_report(rejection)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from headrace.memory.ledger import Ledger
 from headrace.protocol.messages.control import (
     Admission,
+    AttemptOptions,
     FaultKind,
     Peer,
     ReportFault,
@@ -44,6 +45,8 @@ class RunContext:
         self.job_start_s = now_s - run.elapsed_s
         self.now_s = now_s
         self.is_draining = False
+        # Whether the drain began on probation, so that the worker takes part in comparisons.
+        self.is_draining_unmatched = False
         self.call_shares = CallShares()
         # `AssignPeers.transient_errors`.
         self.transient_errors: dict[str, list[str]] = {}
@@ -81,6 +84,10 @@ class RunContext:
         """Return whether a stage is needed by a table with work, or by every table."""
         table_mask = self.tree.get_table_mask(stage_index)
         return table_mask == self.tree.table_mask or bool(table_mask & self.table_mask)
+
+    def is_compared_during_drain(self, options: AttemptOptions | None) -> bool:
+        """Return whether an attempt is part of a comparison that outlasts the start of a drain."""
+        return self.is_draining_unmatched and bool(options and options.max_row_count)
 
     def get_call_limit(self, stage_index: int) -> float:
         """Return the most calls of a stage that this worker may have in flight."""

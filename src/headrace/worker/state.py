@@ -73,7 +73,7 @@ class WorkerState:
         self._part_requests = PartRequests(context, self._links, pools, self._receiver)
         self._drain = Drain(context, flow)
         self.ledger = context.ledger
-        # The commit of held bundles may need this worker to rewrite files.
+        # The commit of held bundles may need this worker to rewrite files, or to be compared.
         self.must_request_exit = False
         self._is_ending = False
         self._last_tick_s = self._next_heartbeat_s = now_s
@@ -202,6 +202,7 @@ class WorkerState:
                 self._is_ending = True
                 grace_s = compute_grace_period(event.timeout_s, has_rewrites=self.must_request_exit)
                 self._drain.start_draining(grace_s)
+                self.must_request_exit |= self._context.is_draining_unmatched
             case control.LeaveRun():
                 self._is_ending = True
                 self._drain.start_draining(event.grace_s)
@@ -228,6 +229,8 @@ class WorkerState:
             case control.ResolveBundle():
                 self.must_request_exit |= event.is_held
                 self._bundles.handle_resolution(event)
+            case control.ResolveFirstRows():
+                self._bundles.parts.first_rows.handle_resolution(event)
             case control.UpdateObservations():
                 self._bundles.parts.accept_observations(event.accepted)
             case control.AllowExit():

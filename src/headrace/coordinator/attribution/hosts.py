@@ -170,5 +170,5 @@ class StageHosts:
         return list(filter(scheduler.accepts_inputs, holder_ids)), self.build_options(host_ids)
 
     def build_options(self, host_ids: dict[int, str]) -> AttemptOptions:
-        workers = self.membership.workers
-        return AttemptOptions(hosts={i: Peer(k, workers[k].address) for i, k in host_ids.items()})
+        get_spec = self.membership.get_spec
+        return AttemptOptions(hosts={i: Peer(k, get_spec(k).address) for i, k in host_ids.items()})

@@ -95,6 +95,12 @@ class Admissions:
         if None not in results.values():
             self._admit_worker(worker_id, self._end_checks(self._membership.workers[worker_id]))
 
+    def is_on_probation(self, worker_id: str) -> bool:
+        return worker_id in self._probations
+
+    def awaits_comparison(self, worker_id: str) -> bool:
+        return any(checks.probation.awaits_comparison(worker_id) for checks in self.checks.values())
+
     def has_unchecked_share(self, worker_id: str) -> bool:
         """Return whether an admitted worker may now run a stage that its check has omitted."""
         return self._has_share(worker_id, self._unchecked_indexes.get(worker_id, frozenset()))

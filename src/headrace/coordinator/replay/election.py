@@ -59,6 +59,7 @@ class Election:
 
     Attributes:
         tie: The indexes of the stages with several voters, and a difference, if no step is left.
+        has_failed: A ballot has failed or was lost, perhaps because of the sample.
     """
 
     def __init__(
@@ -75,8 +76,9 @@ class Election:
     ) -> None:
         self.sample = sample
         self.tie: tuple[list[int], str] | None = None
+        self.has_failed = False
         self._context = context
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._list_eligible_ids = list_eligible_ids
         self._request_advance = request_advance
         self._build_ballot = partial(
@@ -106,7 +108,7 @@ class Election:
         if not all(self._voter_ids.values()):
             self._progress_s = time_s  # The job waits for a worker.
             return None
-        has_timed_out = time_s >= self._progress_s + self._timeout_s
+        has_timed_out = time_s >= self._progress_s + self.timeout_s
         if has_timed_out:
             self._progress_s = time_s
             for voter in self._voters.values():
@@ -124,6 +126,10 @@ class Election:
             return result
         return self._resolve_differences(ballots, absent_ids) if is_compared else None
 
+    def set_timeout(self, timeout_s: float) -> None:
+        """It counts from now."""
+        self.timeout_s, self._progress_s = timeout_s, self._context.time_s
+
     def prepare_checks(self, worker_ids: Iterable[str]) -> None:
         """Let workers that do not vote run the sample meanwhile, because an input may be long."""
         for worker_id in worker_ids:
@@ -140,7 +146,7 @@ class Election:
 
     def remove_worker(self, worker_id: str) -> None:
         """Forget its ballot, also if it joins again at once."""
-        self._voters.pop(worker_id, None)
+        self.has_failed |= self._voters.pop(worker_id, None) is not None
         self._other_ballots.pop(worker_id, None)
 
     def list_ballots(self) -> dict[str, Ballot]:
@@ -191,7 +197,7 @@ class Election:
     def _discard_ballot(self, voter: _Voter) -> None:
         time_s = self._context.time_s
         delay_s = min(_MIN_RETRY_DELAY_S * 2 ** min(voter.retry_count, 8), _MAX_RETRY_DELAY_S)
-        voter.ballot, voter.retry_s = None, time_s + delay_s
+        voter.ballot, voter.retry_s, self.has_failed = None, time_s + delay_s, True
         voter.retry_count, voter.failure_s = voter.retry_count + 1, min(voter.failure_s, time_s)
 
     def _is_ready(self, ballot: Ballot | None) -> bool:

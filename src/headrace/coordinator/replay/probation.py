@@ -1,13 +1,13 @@
 """Holds what unmatched workers have computed for one table, until they have matched others.
 
 A worker that joins while no rows exist to check it with is admitted on probation. It works at once,
-and its `Admission.probation_id` follows its rows into each bundle and stored part.
+and its `Admission.probation_id` follows its rows into each report of a writer.
 """
 
 import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import islice
+from itertools import chain, islice
 from typing import Literal, NamedTuple
 
 from pyroaring import BitMap
@@ -15,12 +15,13 @@ from pyroaring import BitMap
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.ballot import Ballot
 from headrace.coordinator.replay.election import Election, ElectionResult
+from headrace.coordinator.replay.empty_outputs import EmptyOutputCheck
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S
 from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.replay.samples import MAX_FIRST_GROUP_COUNT, RecentOutputs, Sample
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import Electorate
-from headrace.protocol.messages.control import ReportBundle, ReportParts
+from headrace.protocol.messages.control import ReportBundle, ReportFirstRows, ReportParts
 from headrace.protocol.messages.job import WorkerSpec
 
 # After a tie, the job waits this long for a further worker, or for one of another job.
@@ -34,7 +35,7 @@ _NO_MAJORITY = (
     "may differ in write_delta(volatile_columns=...)"
 )
 
-Report = ReportBundle | ReportParts
+Report = ReportBundle | ReportParts | ReportFirstRows
 
 
 class HeldReport(NamedTuple):
@@ -103,9 +104,11 @@ class Probation:
         # The parts that were released before their workers had matched.
         self._unmatched_parts: list[ReportParts] = []
         self._election: Election | None = None
-        # Whether most workers have agreed that an input has no rows.
-        self._accepts_empty_outputs = False
+        # By the id of a held bundle without rows.
+        self._empty_checks: dict[str, EmptyOutputCheck] = {}
         self._timeout_s = ROW_TIMEOUT_S
+        self._has_parts = any(self._membership.stages[i].is_splittable for i in self._indexes)
+        self._has_held_bundle = False
         self._tie_start_s = math.inf
         self._last_rows_s = self._result_s = -math.inf
         self._is_due = False
@@ -116,7 +119,8 @@ class Probation:
 
     @property
     def is_electing(self) -> bool:
-        return self._election is not None
+        """Whether an election runs that something waits for. Any other may take a whole input."""
+        return self._election is not None and self._election.timeout_s < math.inf
 
     def list_held_positions(self) -> BitMap:
         """Return the inputs that are finished, but whose bundles are held."""
@@ -126,7 +130,8 @@ class Probation:
 
     @property
     def has_held_reports(self) -> bool:
-        return bool(self._held)
+        """Whether finished work is held."""
+        return not all(isinstance(item.report, ReportFirstRows) for item in self._held.values())
 
     def add_worker(self, spec: WorkerSpec, probation_id: int, *, is_resumed: bool) -> None:
         """With `is_resumed`, the worker may have had any share under an earlier connection."""
@@ -141,6 +146,13 @@ class Probation:
         producer = _Producer(spec, probation_id, indexes)
         self.workers[spec.worker_id] = self._producers[probation_id] = producer
         self._is_due = True
+
+    def awaits_comparison(self, worker_id: str) -> bool:
+        """Return whether the worker is on probation, and can be compared with another."""
+        producer = self.workers.get(worker_id)
+        if producer is None:
+            return False
+        return not (self.is_undecided and self._is_alone(producer, is_present=True))
 
     def remove_worker(self, worker_id: str) -> None:
         self.ballots.pop(worker_id, None)
@@ -171,6 +183,7 @@ class Probation:
             self.reference = None
         if self._election and any(key in positions for key in self._election.sample.positions):
             self._election = None
+        self._empty_checks.clear()
         self._is_due = True
 
     def hold_report(self, worker_id: str, report: Report) -> bool:
@@ -183,6 +196,10 @@ class Probation:
             return False
         key = report.bundle.bundle_id if isinstance(report, ReportBundle) else id(report)
         self._held[key] = HeldReport(worker_id, report, time_s)
+        if isinstance(report, ReportBundle) and not self._has_held_bundle:
+            self._has_held_bundle, self._timeout_s = True, self._compute_timeout()
+            if self._election:
+                self._election.set_timeout(self._timeout_s)
         for probation_id in report.producer_ids - self._matched_ids:
             self._keys_by_producer.setdefault(probation_id, []).append(key)
             self._changed_ids.add(probation_id)
@@ -201,7 +218,15 @@ class Probation:
                         producer.stage_indexes.add(index)
 
     def remove_outcomes(self, positions: BitMap) -> None:
-        """Forget the parts of inputs that are committed."""
+        """Forget the parts and first rows of inputs that are committed, also as errors."""
+        if self.is_undecided:
+            self._held = {
+                key: item
+                for key, item in self._held.items()
+                if isinstance(item.report, ReportBundle) or item.report.position not in positions
+            }
+            if self._election and self._election.sample.positions[0] in positions:
+                self._election, self._is_due = None, True
         self._unmatched_parts = [i for i in self._unmatched_parts if i.position not in positions]
 
     def take_released_reports(self, *, is_complete: bool) -> list[HeldReport]:
@@ -224,6 +249,7 @@ class Probation:
         """Return a result that decides about the workers. One without rows is only recorded."""
         if not self.is_undecided:
             self._election, self.missing_voter_counts = None, {}
+            self._empty_checks.clear()
         if (election := self._election) is None or self._awaits_voters(self._indexes):
             return None
         result = election.advance(self._get_working_time)
@@ -234,7 +260,10 @@ class Probation:
             return None
         self._election, self._result_s = None, self._context.time_s
         if not (election.sample.files or any(files.paths for files in result.outputs.values())):
-            self._accepts_empty_outputs = True
+            for check in self._empty_checks.values():
+                check.is_confirmed |= any(
+                    key in check.disputed_positions for key in election.sample.positions
+                )
             return None
         if result.routes:
             (random_paths := self._recent_outputs.random_paths).update(result.random_paths)
@@ -248,12 +277,17 @@ class Probation:
         lone_ids = []
         for key, item in self._take_due_reports():
             report = item.report
-            # Without an election, the workers that remain could lose their next rows as well.
-            if (decision := self._judge_report(report)) != "release":
-                self._start_election(report)
+            decision = self._judge_report(report)
+            if decision != "release" and self.is_undecided:
+                if isinstance(report, ReportBundle) and not _has_rows(report):
+                    decision = "release" if self._confirm_empty_outputs(report) else "hold"
+                elif decision == "hold" or not isinstance(report, ReportFirstRows):
+                    # The workers that remain after a rejection could lose their next rows too.
+                    self._elect_for_report(report)
             if decision == "hold":
                 continue
             del self._held[key]
+            self._empty_checks.pop(str(key), None)
             (self._released if decision == "release" else self._rejected).append(item)
             if decision == "release" and _has_rows(report) and self.is_undecided:
                 for probation_id in sorted(report.producer_ids - self._matched_ids):
@@ -274,7 +308,7 @@ class Probation:
         if self._context.comparison_handlers:
             return []  # The coordinator may be the cause, and a restart would add to its backlog.
         reports = (item.report for item in self._held.values() if item.start_s <= start_s)
-        ids = {key for report in reports for key in report.producer_ids}
+        ids = {key for report in filter(self._is_awaited, reports) for key in report.producer_ids}
         return [key for key, item in self.workers.items() if item.probation_id in ids]
 
     def _take_due_reports(self) -> list[tuple[str | int, HeldReport]]:
@@ -288,6 +322,10 @@ class Probation:
         keys = (key for item in changed_ids for key in self._keys_by_producer.get(item, ()))
         return list({key: self._held[key] for key in keys if key in self._held}.items())
 
+    def _is_awaited(self, report: Report) -> bool:
+        """Return whether holding `report` delays a commit or a stored part."""
+        return self._has_parts or not isinstance(report, ReportFirstRows)
+
     def _has_matched(self, report: Report) -> bool:
         return report.producer_ids <= self._matched_ids
 
@@ -298,9 +336,6 @@ class Probation:
 
     def _judge_report(self, report: Report) -> Literal["release", "hold", "reject"]:
         is_undecided = self.is_undecided
-        is_exempt = self._accepts_empty_outputs and not (_has_rows(report) or self.is_electing)
-        if is_undecided and is_exempt:
-            return "release"
         decision: Literal["release", "hold"] = "release"
         for probation_id in report.producer_ids - self._matched_ids:
             if (producer := self._producers.get(probation_id)) is None:
@@ -314,7 +349,7 @@ class Probation:
         return decision
 
     def _is_alone(self, producer: _Producer, *, is_present: bool) -> bool:
-        """One that drains must never have had a rival, since that may be draining too."""
+        """One that has left must never have had a rival, since that may have left too."""
         worker_id = producer.spec.worker_id
         for index in producer.stage_indexes:
             if any(key != worker_id for key in islice(self._list_eligible_ids(index), 2)):
@@ -334,10 +369,12 @@ class Probation:
         )
 
     def _list_eligible_ids(self, index: int) -> Iterator[str]:
-        limits = self._limits
+        limits, membership = self._limits, self._membership
         return (
             key
-            for key in self._membership.workers_by_stage[index]
+            for key in chain(
+                membership.workers_by_stage[index], membership.draining_by_stage[index]
+            )
             if limits.has_share(key, index) or limits.awaits_share(key, index)
         )
 
@@ -348,31 +385,74 @@ class Probation:
                 self.reference, self._result_s = sample, self._context.time_s
                 self._election, self.missing_voter_counts, self._is_due = None, {}, True
 
-    def _start_election(self, report: Report) -> None:
-        """An input that is known to have rows replaces one that is not."""
-        election = self._election
-        if not self.is_undecided or (election and (election.sample.files or not _has_rows(report))):
+    def _confirm_empty_outputs(self, report: ReportBundle) -> bool:
+        """Return whether another worker has found no rows either, or else most workers have."""
+        bundle = report.bundle
+        check = self._empty_checks.get(bundle.bundle_id)
+        if not (self._election or self._awaits_voters(self._indexes)):
+            if check is None:
+                producers = filter(None, map(self._producers.get, report.producer_ids))
+                check = self._empty_checks[bundle.bundle_id] = EmptyOutputCheck(
+                    self._context,
+                    bundle,
+                    {producer.spec.worker_id for producer in producers},
+                    self._build_election,
+                    self._list_eligible_ids,
+                )
+            check.advance(self._get_working_time)
+            if check.disputed_positions and not check.is_confirmed:
+                self._start_election(Sample(list(check.disputed_positions), {}))
+        return check is not None and check.is_confirmed
+
+    def _elect_for_report(self, report: Report) -> None:
+        """An input that has finished replaces one that has not, unless that one works as well."""
+        if self._awaits_voters(self._indexes):
+            return  # If none returns, the workers are alone and need no election.
+        if (election := self._election) and (
+            election.sample.files
+            or not _has_rows(report)
+            or (election.sample.row_counts and not election.has_failed)
+        ):
             return
-        if isinstance(report, ReportParts):
+        if isinstance(report, ReportParts):  # It may have no rows.
+            self._start_election(Sample([report.position], {}))
+        elif isinstance(report, ReportFirstRows):
             sample = Sample([report.position], {report.position: self._max_row_count})
-        elif not (sample := self._recent_outputs.select_sample([report.bundle])).positions:
-            if election:
-                return
-            sample = Sample(list(report.bundle.positions[:MAX_FIRST_GROUP_COUNT]), {})
-        heartbeats = self._context.heartbeats.values()
-        busy_times_s = (sum(item.counters.busy_s for item in h.stages) for h in heartbeats)
-        self._timeout_s = ROW_TIMEOUT_S + _BUSY_TIME_FACTOR * max(busy_times_s, default=0.0)
-        self._election = Election(
+            election = self._start_election(sample)
+            if not (self._has_parts or self._has_held_bundle):
+                election.set_timeout(math.inf)
+        elif (sample := self._recent_outputs.select_sample([report.bundle])).positions:
+            self._start_election(sample)
+        elif election is None:  # Those with rows have changed since.
+            self._start_election(Sample(list(report.bundle.positions[:MAX_FIRST_GROUP_COUNT]), {}))
+
+    def _start_election(self, sample: Sample) -> Election:
+        self._timeout_s, self._is_due = self._compute_timeout(), True
+        self._election = self._build_election(sample, self._list_eligible_ids)
+        return self._election
+
+    def _build_election(
+        self, sample: Sample, list_eligible_ids: Callable[[int], Iterable[str]]
+    ) -> Election:
+        return Election(
             self._context,
             sample,
             self._indexes,
             first_count=sample.count_first_group(sample.positions, self._max_row_count),
             max_row_count=self._max_row_count,
-            timeout_s=self._timeout_s,
-            list_eligible_ids=self._list_eligible_ids,
+            timeout_s=self._compute_timeout(),
+            list_eligible_ids=list_eligible_ids,
             request_advance=self.request_advance,
         )
-        self._is_due = True
+
+    def _compute_timeout(self) -> float:
+        def find_busy_time() -> float:
+            heartbeats = self._context.heartbeats.values()
+            times_s = (sum(item.counters.busy_s for item in h.stages) for h in heartbeats)
+            return max(times_s, default=0.0)
+
+        busy_s = self._membership.scan_workers((self, "busy_s"), find_busy_time)
+        return ROW_TIMEOUT_S + _BUSY_TIME_FACTOR * busy_s
 
     def _handle_tie(self, tie: tuple[list[int], str] | None) -> None:
         if tie is None:

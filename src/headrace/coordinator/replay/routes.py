@@ -1,7 +1,8 @@
 """Chooses the workers of a replay. Each stage is pinned, so a result has known producers."""
 
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from functools import partial
 from itertools import filterfalse
 
 from headrace.coordinator.attribution.hosts import StageHosts
@@ -87,26 +88,32 @@ class RoutePlanner:
 
     def _select_helper(self, index: int, rank: int, may_use_candidates: bool) -> str | None:
         """Prefer an admitted worker that takes ordinary inputs, and then any admitted one."""
-        admitted_ids = _rotate_ids(self._list_admitted_ids(index), rank)
-        worker_ids = self._membership.workers_by_stage[index] if may_use_candidates else ()
-        return (
-            next((key for key in admitted_ids if self._can_help(key, index)), None)
-            or next((key for key in admitted_ids if self._can_run(key, index)), None)
-            or next(
-                (key for key in _rotate_ids(worker_ids, rank) if self._can_run(key, index)), None
-            )
+        groups = self._membership.scan_workers((self, index), partial(self._group_helpers, index))
+        for worker_ids in groups if may_use_candidates else groups[:2]:
+            for offset in range(rank, rank + len(worker_ids)):
+                if self._can_run(worker_id := worker_ids[offset % len(worker_ids)], index):
+                    return worker_id
+        return None
+
+    def _group_helpers(self, index: int) -> list[list[str]]:
+        """Return the workers that can run a stage, in the order of `_select_helper`."""
+        admitted_ids = sorted(self._list_admitted_ids(index))
+        membership = self._membership
+        groups = (
+            filter(partial(self._can_help, index=index), admitted_ids),
+            admitted_ids,
+            sorted(membership.workers_by_stage[index]),
+            sorted(membership.draining_by_stage[index]),
         )
+        return [[key for key in group if self._can_run(key, index)] for group in groups]
 
     def _can_run(self, worker_id: str, index: int) -> bool:
-        workers = self._membership.workers_by_stage[index]
-        return worker_id in workers and self._hosts.has_share(worker_id, index)
+        membership = self._membership
+        return (
+            worker_id in membership.workers_by_stage[index]
+            or worker_id in membership.draining_by_stage[index]
+        ) and self._hosts.has_share(worker_id, index)
 
     def _can_help(self, worker_id: str, index: int) -> bool:
         is_available = index > 0 or self._scheduler.accepts_inputs(worker_id)
         return is_available and self._hosts.can_host(worker_id, index)
-
-
-def _rotate_ids(worker_ids: Iterable[str], rank: int) -> list[str]:
-    ordered = sorted(worker_ids)
-    offset = rank % max(1, len(ordered))
-    return ordered[offset:] + ordered[:offset]

@@ -29,10 +29,9 @@ from headrace.coordinator.replay.trial import Trial, TrialGroup, Verdict
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.coordinator.scheduling.jobs import Job
+from headrace.protocol.messages.control import CHECKED_ROW_COUNT
 from headrace.protocol.messages.job import WorkerSpec
 
-# About one batch: a check starts with inputs that have this many rows, but with few inputs.
-CHECKED_ROW_COUNT = 16
 # A check whose first inputs differ runs more of them, to tell a difference from noise.
 _SECOND_GROUP_S = 3.0
 # The storage reads the rows of a sample once for all workers, so a sample is kept this long.

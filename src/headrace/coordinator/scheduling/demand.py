@@ -93,9 +93,9 @@ class DemandIndex:
 
     def record_retry(self, worker_id: str) -> None:
         """Put the worker last among the retry candidates, which spreads retries."""
-        self._workers.move_to_end(worker_id)
-        if worker_id in self._recently_successful:
-            self._recently_successful.move_to_end(worker_id)
+        for workers in (self._workers, self._recently_successful):
+            if worker_id in workers:
+                workers.move_to_end(worker_id)
 
     def list_candidates(self, count: int) -> list[str]:
         """Return `count` workers with recent successes, and then `count` of all workers."""

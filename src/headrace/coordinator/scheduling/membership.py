@@ -28,6 +28,9 @@ class Membership:
         self.workers_by_stage: list[dict[str, WorkerSpec]] = [{} for _ in stages]
         # Those that run only replays, because they have yet to match the table's rows.
         self.candidate_ids: set[str] = set()
+        # Those that drain while on probation. They are no members, but take part in comparisons.
+        self.draining: dict[str, WorkerSpec] = {}
+        self.draining_by_stage: list[dict[str, WorkerSpec]] = [{} for _ in stages]
         self._sorted_by_budget: dict[int, list[WorkerSpec]] = {}
         self._scan_results: dict[Hashable, Any] = {}
 
@@ -41,15 +44,26 @@ class Membership:
 
     def add_worker(self, spec: WorkerSpec) -> None:
         self.workers[spec.worker_id] = spec
-        for stage, workers in zip(self.stages, self.workers_by_stage, strict=True):
-            if spec.can_run(stage):
-                workers[spec.worker_id] = spec
+        self._index_worker(spec, self.workers_by_stage)
         self._sorted_by_budget.clear()
 
+    def add_draining_worker(self, spec: WorkerSpec) -> None:
+        self.draining[spec.worker_id] = spec
+        self._index_worker(spec, self.draining_by_stage)
+
     def remove_worker(self, worker_id: str) -> None:
-        for workers in (self.workers, *self.workers_by_stage):
+        for workers in (
+            self.workers,
+            self.draining,
+            *self.workers_by_stage,
+            *self.draining_by_stage,
+        ):
             workers.pop(worker_id, None)
         self._sorted_by_budget.clear()
+
+    def get_spec(self, worker_id: str) -> WorkerSpec:
+        """Return the spec of a member, or of one of `draining`."""
+        return self.workers.get(worker_id) or self.draining[worker_id]
 
     def scan_workers(self, cache_key: Hashable, scan: Callable[[], T]) -> T:
         """Return the result of `scan`. A large cluster reuses it until `clear_scan_results`."""
@@ -88,6 +102,11 @@ class Membership:
         names = sorted({name for stage in unserved_stages for name in stage.resources})
         needs = f"; the stages need --resource {', '.join(names)}" if names else ""
         return f"waiting for a worker to connect{needs}"
+
+    def _index_worker(self, spec: WorkerSpec, by_stage: list[dict[str, WorkerSpec]]) -> None:
+        for stage, workers in zip(self.stages, by_stage, strict=True):
+            if spec.can_run(stage):
+                workers[spec.worker_id] = spec
 
 
 def describe_unserved_stage(stage: StageSpec) -> str:

@@ -292,7 +292,7 @@ class Scheduler:
         self._demand.record_retry(worker_id)
         message = StartCanaries(self._run_id, group_id, positions, role, options)
         self._outbox.send_message(worker_id, message)
-        spec, is_repetition = self._membership.workers[worker_id], role not in ("canary", "replay")
+        spec, is_repetition = self._membership.get_spec(worker_id), role not in ("canary", "replay")
         self._outbox.send_lease(
             spec, self._run_id, positions, table_mask=table_mask, is_repetition=is_repetition
         )

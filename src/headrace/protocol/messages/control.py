@@ -51,6 +51,8 @@ CanaryRole = Literal["canary", "replay", "repeated_replay", "fresh_replay"]
 AttemptRole = Literal["ordinary", "recovered", "urgent", "isolated", "probe", CanaryRole]
 CANARY_ROLES = frozenset(get_args(CanaryRole))
 REPLAY_ROLES = CANARY_ROLES - {"canary"}
+# About one batch: a check starts with inputs that have this many rows, but with few inputs.
+CHECKED_ROW_COUNT = 16
 # A canary that is "empty" had no output rows, so it may not have reached the later stages.
 CanaryResult = Literal["done", "empty", "lost"] | Failure | OutputFiles
 
@@ -241,6 +243,16 @@ class ReportParts(RunMessage):
     producer_ids: frozenset[int] = frozenset()
 
 
+class ReportFirstRows(RunMessage):
+    """The writer has the first rows of a running attempt, from workers that may be unmatched."""
+
+    table_index: int
+    attempt_id: int
+    position: int
+    # As in `ReportBundle`.
+    producer_ids: frozenset[int]
+
+
 class ReportRewrite(RunMessage):
     """Answer `GrantRewrite`. `outcome` is None if the writer has exited meanwhile."""
 
@@ -335,6 +347,15 @@ class AdmitWorker(RunMessage):
     """End the worker's check, before its first lease, or its probation for a table."""
 
     admission: Admission
+
+
+class ResolveFirstRows(RunMessage):
+    """Answer `ReportFirstRows`, once its workers have been compared or are alone."""
+
+    table_index: int
+    attempt_id: int
+    # Its `producer_ids`. Empty if one of those has differed or left, so the attempt must restart.
+    accepted_ids: frozenset[int]
 
 
 class UpdateObservations(RunMessage):
@@ -497,6 +518,7 @@ WorkerMessage = (
     | ReportBundle
     | ReportCanaries
     | ReportParts
+    | ReportFirstRows
     | ReportRewrite
     | ReportScan
     | ReportObservations
@@ -509,6 +531,7 @@ WorkerMessage = (
 RunUpdate = (
     StartRun
     | AdmitWorker
+    | ResolveFirstRows
     | LeaveRun
     | AllowExit
     | StartCanaries

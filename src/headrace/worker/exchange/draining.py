@@ -33,6 +33,7 @@ class Drain:
         self._deadline_s = min(self._deadline_s, context.now_s + grace_s)
         if not context.is_draining:
             context.is_draining = True
+            context.is_draining_unmatched = bool(context.admission.unmatched_mask)
             context.send_to_coordinator(AnnounceDrain(context.run_id))
             self.handle_tick(())
 
@@ -50,5 +51,9 @@ class Drain:
                 attempt_ids = [s.attempt_id for s in executor.list_segments() if not s.path]
                 flow.settle_attempts(attempt_ids, "retry")
         if remaining_s < 0:
-            attempts = flow.attempts.values()
-            flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
+            attempt_ids = [
+                key
+                for key, attempt in flow.attempts.items()
+                if not (attempt.is_whole or context.is_compared_during_drain(attempt.options))
+            ]
+            flow.settle_attempts(attempt_ids, "retry")

@@ -230,7 +230,9 @@ class Receiver:
     def get_deficit_rows(self, pool: Pool) -> int:
         flow, stage_index = self._flow, pool.stage_index
         if self._context.is_draining and stage_index not in flow.converging_indexes:
-            return 0
+            return int(
+                self._context.is_draining_unmatched and self._has_required_offer(stage_index)
+            )
         if not (self._context.admission.is_admitted or self._has_required_offer(stage_index)):
             return 0
         if pool.is_throttled or (

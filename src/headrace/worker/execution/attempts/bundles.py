@@ -173,6 +173,10 @@ class BundleTracker:
 
     def handle_tick(self, elapsed_s: float) -> None:
         """Exclude the writer's waits for memory from the duration of its upload."""
+        self.parts.first_rows.handle_tick()
+        for writer in self._pool.executors if self._pool and self.parts.is_storing_due else ():
+            if writer.is_ready:
+                self._update_part_scope(writer.executor_id, [])
         if not self._step_s:
             self._step_cpu_s = self._get_writer_cpu()
         for table in self._tables if self._lacks_memory else ():
@@ -308,7 +312,8 @@ class BundleTracker:
         if attempt_ids and table.close_requested_s == math.inf:
             table.close_requested_s, table.close_cpu_s = self._context.now_s, self._get_writer_cpu()
 
-    def _update_part_scope(self, executor_id: int) -> None:
+    def _update_part_scope(self, executor_id: int, segments: list[Segment]) -> None:
+        self.parts.first_rows.record_segments(segments)
         context = self._context
         expects_losses = (
             self.max_age_s < math.inf or context.is_draining or bool(context.transient_errors)

@@ -96,8 +96,13 @@ class CanaryQueue:
         return canary.group.request
 
     def drop_unstarted(self) -> None:
-        while self.unstarted:
-            self._finish_canary(self.unstarted.popleft(), "lost")
+        """For a drain. The comparisons of a worker on probation stay."""
+        for _ in range(len(self.unstarted)):
+            canary = self.unstarted.popleft()
+            if self._context.is_compared_during_drain(canary.group.request.options):
+                self.unstarted.append(canary)
+            else:
+                self._finish_canary(canary, "lost")
 
     def record_result(self, attempt_id: int, result: AttemptResult) -> None:
         if (canary := self._running.pop(attempt_id, None)) is None:

@@ -228,7 +228,8 @@ class LeaseBuffer:
         context, pool, canaries = self._context, self._pool, self.canaries
         if context.is_draining:
             canaries.drop_unstarted()
-            return False
+            if not canaries.unstarted:
+                return False
         if not (canaries.unstarted or self.unstarted) or pool is None or self._writer is None:
             return False
         is_urgent = bool(canaries.unstarted) or next(iter(self.unstarted)) in self._urgent_roles
@@ -249,12 +250,12 @@ class LeaseBuffer:
     def _start_large_row(self, record: InputRecord) -> None:
         """Move the row to the arena at once, or else drop it. It can be requested again."""
         pool, writer, canaries = self._pool, self._writer, self.canaries.unstarted
-        if pool is None or writer is None or self._lacks_host or self._context.is_draining:
+        if pool is None or writer is None or self._lacks_host:
             return
         if canaries and canaries[0].record.position == record.position:
             record.table_mask = canaries[0].record.table_mask
             self._start_records(pool, writer, [record], is_canary=True)
-        elif record.position not in self._attempt_ids and (
+        elif not (self._context.is_draining or record.position in self._attempt_ids) and (
             leased := self._remove_input(record.position)
         ):
             record.table_mask = leased.table_mask

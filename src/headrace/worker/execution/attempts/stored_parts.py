@@ -11,6 +11,7 @@ from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.dataflow import Dataflow
+from headrace.worker.execution.attempts.first_rows import FirstRows
 from headrace.worker.execution.attempts.producers import ProducerLog
 
 # Storing takes about 4 ms of CPU time per MB, so this rate per core costs 1% of a job that loses no
@@ -20,6 +21,7 @@ _MAX_BYTES_PER_CORE_S = 2.5e6
 
 class PartRelay:
     def __init__(self, context: RunContext, flow: Dataflow, producers: ProducerLog) -> None:
+        self.first_rows = FirstRows(context, flow)
         self._producers = producers
         self._context = context
         self._flow = flow
@@ -27,12 +29,18 @@ class PartRelay:
         self._observations: dict[ObservationKey, Observation] = {}
         self._version = 0
         # The writer's id, and what it knows of the observations, the admission and the losses.
-        self._sent_scope: tuple[int, int, bool, bool] | None = None
+        self._sent_scope: tuple[int, int, list[bool], bool] | None = None
         # What the local writer has stored, by position, for as long as an attempt has that.
         self._local_parts: dict[int, list[PartId]] = {}
         # The inputs of which an attempt has failed to read a part.
         self._rejected_positions: set[int] = set()
         flow.settle_listeners.append(self._handle_settled)
+
+    @property
+    def is_storing_due(self) -> bool:
+        """Whether the writer has been told to store no parts of a table, and now may."""
+        sent_flags = self._sent_scope[2] if self._sent_scope else []
+        return not all(sent_flags) and sent_flags != self._list_storing_flags()
 
     def accept_observations(self, observations: list[Observation]) -> None:
         if self._is_used and observations:
@@ -41,12 +49,13 @@ class PartRelay:
 
     def update_writer(self, executor_id: int, *, expects_losses: bool) -> None:
         """Call it before each task of the writer, whose rows depend on nothing later."""
-        context, may_store = self._context, self._context.admission.is_admitted
-        scope = executor_id, self._version, may_store, expects_losses
-        if self._is_used and scope != self._sent_scope:
+        if not self._is_used:
+            return
+        context, flags = self._context, self._list_storing_flags()
+        if (scope := (executor_id, self._version, flags, expects_losses)) != self._sent_scope:
             self._sent_scope = scope
             rate = math.inf if expects_losses else _MAX_BYTES_PER_CORE_S * context.spec.cpu_count
-            for table_index in range(context.tree.table_count):
+            for table_index, may_store in enumerate(flags):
                 path = context.tree.get_path(table_index)
                 observations = [o for o in self._observations.values() if o.stage_index in path]
                 message = SetPartScope(observations, may_store, rate, table_index)
@@ -65,8 +74,17 @@ class PartRelay:
 
     def repeat_reports(self) -> None:
         """A new coordinator may have listed the store before these parts were written."""
+        self.first_rows.repeat_reports()
         for position, parts in self._local_parts.items():
             self._report_parts(position, parts)
+
+    def _list_storing_flags(self) -> list[bool]:
+        """Return `SetPartScope.may_store` for each table."""
+        is_admitted, indexes = (
+            self._context.admission.is_admitted,
+            range(self._context.tree.table_count),
+        )
+        return [is_admitted and self.first_rows.may_store_parts(index) for index in indexes]
 
     def _report_parts(self, position: int, parts: list[PartId]) -> frozenset[int]:
         """Return their `producer_ids`."""

@@ -21,8 +21,8 @@ class WritePool(Pool):
     batch_rows = MAX_BATCH_ROWS
     # Called with the segments of each task.
     dispatch_listener: Callable[[list[Segment]], None]
-    # Called with the writer's id before each task.
-    prepare_writer: Callable[[int], None]
+    # Called with the writer's id and the same segments, before the task is sent.
+    prepare_writer: Callable[[int, list[Segment]], None]
     # Set to `BundleTracker.volatile_ids`.
     volatile_ids: Mapping[int, int] = MappingProxyType({})
 
@@ -41,7 +41,7 @@ class WritePool(Pool):
                 if is_occupied and self._is_exclusive(writer):
                     break
                 task = self._take_task(writer, MAX_BATCH_ROWS)
-                self.prepare_writer(writer.executor_id)
+                self.prepare_writer(writer.executor_id, task.segments)
                 self._send_task(writer, task, MAX_BATCH_ROWS)
                 self.dispatch_listener(task.segments)
 
