@@ -16,7 +16,6 @@ import headrace as hr
 from headrace.client.split import PARENT_MEMORY_BYTES
 from headrace.protocol.transport.address import parse_address
 from headrace.units import GIB
-from tests.support.expected_failures import build_xfail_param
 from tests.support.memory_sampler import read_resident_bytes
 from tests.support.node_processes import TIMEOUT_S, wait_until
 
@@ -97,12 +96,9 @@ def test_supervisors_share_a_job_within_the_workers_limits(nodes, tmp_path):
     assert first_ids.isdisjoint(second_ids) or len(os.sched_getaffinity(0)) == 1
 
 
-@pytest.mark.parametrize(
-    "has_rows",
-    [True, build_xfail_param(False, reason="draining workers are not compared with each other")],
-)
+@pytest.mark.parametrize("has_rows", [True, False])
 def test_sigterm_commits_the_started_input(nodes, tmp_path, has_rows):
-    worker, _ = start_split_worker(nodes, f"--drain-timeout={TIMEOUT_S if has_rows else 10}")
+    worker, _ = start_split_worker(nodes, f"--drain-timeout={TIMEOUT_S}")
     if has_rows:
         submit_items(nodes, [0]).wait(timeout_s=TIMEOUT_S)
     job = submit_held_input(nodes, [0] * has_rows)

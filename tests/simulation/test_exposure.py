@@ -11,7 +11,6 @@ from simulation.churn.scenario import ChurnScenario, ChurnWorkload
 from simulation.clock import Clock
 from simulation.cluster import Cluster
 from simulation.scenario import InputProfile
-from tests.support.expected_failures import build_xfail_param
 
 pytestmark = pytest.mark.slow
 
@@ -73,14 +72,7 @@ def test_last_long_input_feeds_the_models_of_all_workers():
     assert cluster.clock.now_s < 5 + 1.2 * 240 / 4
 
 
-@pytest.mark.parametrize(
-    ("may_copy", "are_matched"),
-    [
-        (False, True),
-        (True, True),
-        build_xfail_param(False, False, reason="the rows of a lost unmatched worker are discarded"),
-    ],
-)
+@pytest.mark.parametrize(("may_copy", "are_matched"), [(False, True), (True, True), (False, False)])
 def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input(
     request, monkeypatch, may_copy, are_matched
 ):
@@ -108,7 +100,8 @@ def test_loss_of_a_peer_that_has_returned_its_rows_restarts_no_input(
     run_until(cluster, lambda: cluster.has_succeeded)
 
     assert not any("LinkLost" in line or "lost_worker_id='" in line for line in lines)
-    assert 100 <= measure_model_time(cluster) <= (109 if may_copy else 100)
+    comparison_s = 0 if are_matched else 10 * ROW_S
+    assert 100 <= measure_model_time(cluster) <= (109 if may_copy else 100) + comparison_s
 
 
 @pytest.mark.parametrize(("timeout_s", "expected_count"), [(60, 1), (30, 0), (0, 0)])
