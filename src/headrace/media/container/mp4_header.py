@@ -16,8 +16,8 @@ from headrace.units import KIB, MIB
 
 # FFmpeg reads the first packets when it opens a file.
 _FIRST_PACKETS_BYTES = 512 * KIB
-# The index of about 15 hours. A larger one is read in sequence, like any other range.
-_MAX_PINNED_BYTES = 64 * MIB
+# The index of about 4 hours. A larger one is read in sequence, beside FFmpeg's far larger copy.
+_MAX_PINNED_BYTES = 16 * MIB
 # By parent box, the children that describe a track's codec and geometry.
 _COPIED_BOXES = {
     b"moov": (b"mvhd", b"trak"),

@@ -73,26 +73,31 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
     if source.edited_track:
         return None
     entries = stream.index_entries
-    get_fields = attrgetter("timestamp", "pos", "size", "is_keyframe", "is_discard")
-    table = _build_table(np.fromiter(map(get_fields, entries), _ENTRY_DTYPE, len(entries)), {})
-    # An edit list can reorder the entries, which the composition offsets do not follow.
-    if (table.offsets[1:] <= table.offsets[:-1]).any() or table.sizes.min() <= 0:
-        return None
     with preserve_offset(file):
         boxes = find_sample_boxes(file, stream.index)
         # Each sample description is a codec record, and only demuxing shows where it changes.
         if b"stsd" not in boxes or read_at(file, boxes[b"stsd"][0] + 4, 4) != (1).to_bytes(4):
             return None
         delays = read_composition_offsets(file, boxes.get(b"ctts"), len(entries))
-    is_complete = table.offsets[-1] + table.sizes[-1] <= (source.container.size or 0)
-    if delays is None or not is_complete or not source.has_declared_size:
+    if delays is None or not source.has_declared_size or stream.start_time is None:
         return None
-    if stream.start_time is None or table.is_discarded.all():
-        return None
-    pts = table.pts
+
+    def read_column(name: str, dtype: type) -> NDArray[Any]:
+        return np.fromiter(map(attrgetter(name), entries), dtype, len(entries))
+
+    # FFmpeg's own index is several times larger, so no second copy of a column is made beside it.
+    pts = read_column("timestamp", np.int64)
     pts += delays
-    pts += stream.start_time - pts[~table.is_discarded].min()
-    return table
+    del delays
+    offsets, sizes = read_column("pos", np.int64), read_column("size", np.int32)
+    is_keyframe, is_discarded = read_column("is_keyframe", bool), read_column("is_discard", bool)
+    # An edit list can reorder the entries, which the composition offsets do not follow.
+    if (offsets[1:] <= offsets[:-1]).any() or sizes.min() <= 0 or is_discarded.all():
+        return None
+    if offsets[-1] + sizes[-1] > (source.container.size or 0):
+        return None
+    pts += stream.start_time - pts.min(where=~is_discarded, initial=pts.max())
+    return PacketTable(pts, offsets, sizes, is_keyframe, is_discarded, {})
 
 
 def matches_first_packet(source: OpenStream, table: PacketTable) -> bool:

@@ -23,7 +23,12 @@ from headrace.media.container.mp4_header import (
     is_fragmented,
     pin_header,
 )
-from headrace.media.container.packet_table import matches_first_packet, read_mp4_table, scan_packets
+from headrace.media.container.packet_table import (
+    PacketTable,
+    matches_first_packet,
+    read_mp4_table,
+    scan_packets,
+)
 from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream, open_stream
 from headrace.media.container.timestamps import StreamClock
@@ -86,10 +91,11 @@ class VideoSampler:
         plan, next_index = None, 0
         if self.selection != FrameSelection():
             with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
-                plan = self._build_plan(source := self._open_stream(stack))
-                if plan.table.is_scanned:
+                table, build_plan = self._read_table(source := self._open_stream(stack))
+                if table.is_scanned:
                     stack.close()
-                    source = self._open_stream(stack)
+                plan = build_plan()
+                source = self._open_stream(stack) if table.is_scanned else source
                 for frame in self._decode_plan(source, plan, self._read_whole_file(source, plan)):
                     next_index = frame.frame_index + 1
                     yield frame
@@ -105,11 +111,14 @@ class VideoSampler:
     def plan_recording(self) -> PartPlan | None:
         """Return a plan that can be sliced, if any. Of an MP4 file, only the header is read."""
         self._prepare_file(is_planned=True)
-        with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
-            if can_seek(source := self._open_stream(stack)):
-                plan = self._build_plan(source)
-                header = build_track_header(source) if plan.table.has_exact_ranges else None
-                return PartPlan(plan, header, source.stream.cctx.width * source.stream.cctx.height)
+        with contextlib.suppress(PlanMismatchError):
+            with open_stream(self.file, "video", self.damage) as source:
+                if not can_seek(source):
+                    return None
+                table, build_plan = self._read_table(source)
+                header = build_track_header(source) if table.has_exact_ranges else None
+                pixel_count = source.stream.cctx.width * source.stream.cctx.height
+            return PartPlan(build_plan(), header, pixel_count)
         return None
 
     def decode_part(self, part: PartPlan) -> Iterator[Frame]:
@@ -151,28 +160,38 @@ class VideoSampler:
         self._prepare_file(is_planned=True)
         with contextlib.suppress(PlanMismatchError):
             with open_stream(self.file, "video", self.damage) as source:
-                plan = self._build_plan(source)
+                _, build_plan = self._read_table(source)
+            plan = build_plan()
             check_damage(lambda: open_stream(self.file, "video", self.damage), plan, suspect_pts)
 
     def _open_stream(self, stack: contextlib.ExitStack) -> OpenStream:
         return stack.enter_context(open_stream(self.file, "video", self.damage))
 
-    def _build_plan(self, source: OpenStream) -> DecodingPlan:
-        """Raise `PlanMismatchError` if there is no plan. A scan consumes the demuxer."""
+    def _read_table(self, source: OpenStream) -> tuple[PacketTable, Callable[[], DecodingPlan]]:
+        """Return the packets, and a function that plans their decoding once `source` is closed.
+
+        Either raises `PlanMismatchError` if there is no plan. A scan consumes the demuxer.
+        """
         if not can_skip_packets(source) or self.damage.is_damaged:
             raise PlanMismatchError("the format allows no plan")
         table = read_mp4_table(source) or scan_packets(source, self.selection.end_s, self.damage)
-        index = table and FrameIndex(table, StreamClock(source), source.has_declared_size)
-        if not index or not index.has_ordered_timestamps():
+        if not table:
             raise PlanMismatchError("the packets do not predict the frames")
-        is_scanned = index.table.is_scanned
-        if not (is_scanned or matches_first_packet(source, index.table)):
+        if not (table.is_scanned or matches_first_packet(source, table)):
             raise PlanMismatchError("the demuxer does not give the packets in the index")
+        clock, is_complete = StreamClock(source), source.has_declared_size
         # `read_packets` compares the picture order counts instead.
         has_counts = source.stream.cctx.name in ORDER_COUNT_CODECS and not self.trust_index
-        if (is_scanned or not has_counts) and not index.is_continuous():
-            raise PlanMismatchError("the packets after a join give no frames")
-        return index.build_plan(self.selection)
+
+        def build_plan() -> DecodingPlan:
+            index = FrameIndex(table, clock, is_complete)
+            if not index.has_ordered_timestamps():
+                raise PlanMismatchError("the packets do not predict the frames")
+            if (table.is_scanned or not has_counts) and not index.is_continuous():
+                raise PlanMismatchError("the packets after a join give no frames")
+            return index.build_plan(self.selection)
+
+        return table, build_plan
 
     def _read_whole_file(self, source: OpenStream, plan: DecodingPlan) -> Packets:
         """Unlike those of a part, these frames cannot be withdrawn, so inspection runs ahead."""
