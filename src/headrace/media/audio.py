@@ -20,6 +20,8 @@ from headrace.media.rows import (
     validate_column_name,
 )
 from headrace.media.validation.damage import DamageLog
+from headrace.storage.object_copies import use_copy
+from headrace.storage.reader import is_remote_file
 
 if TYPE_CHECKING:
     from av import AudioFrame
@@ -115,8 +117,11 @@ class AudioDecoder(Decoder):
         self, file: BinaryIO, damage: DamageLog, cleanup: ExitStack
     ) -> "OpenStream | None":
         """Return the audio stream, or None for a video or an image that `if_missing` skips."""
+        from headrace.media.container.mp4_header import is_read_on_opening
         from headrace.media.container.streams import open_optional_stream
 
+        if is_remote_file(file) and is_read_on_opening(file):
+            use_copy(file, may_create=True)
         try:
             source = cleanup.enter_context(open_optional_stream(file, "audio", damage))
         except MediaError:

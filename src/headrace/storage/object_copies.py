@@ -14,6 +14,7 @@ from headrace.storage.reader import (
     ObjectVersion,
     get_object_uri,
     get_pinned_etag,
+    get_version,
     is_remote_file,
     iterate_ranges,
     wrap_version,
@@ -31,10 +32,16 @@ def set_copy_cache(cache: RangeCache | None) -> None:
     _cache = cache
 
 
-def use_copy(file: BinaryIO, *, may_create: bool) -> None:
-    """Make a remote `file` read from the copy of its version, if there is one or room for one."""
+def use_copy(file: BinaryIO, *, may_create: bool) -> bool:
+    """Make a remote `file` read from the copy of its version, if there is one or room for one.
+
+    Returns:
+        Whether `file` reads from a copy.
+    """
+    if is_remote_file(file) and isinstance(get_version(file), _CopiedVersion):
+        return True
     if _cache is None or not is_remote_file(file) or not (etag := get_pinned_etag(file)):
-        return
+        return False
     whole_range = CachedRange(build_object_key(get_object_uri(file), etag), 0, etag[0])
     if may_create and not _cache.has_range(whole_range):
         # The disk is full, or another process is copying it. Stores raise other exceptions.
@@ -42,6 +49,7 @@ def use_copy(file: BinaryIO, *, may_create: bool) -> None:
             _download_object(_cache, file, whole_range)
     if entry := _cache.open_range(whole_range.key, 0):
         wrap_version(file, partial(_CopiedVersion, entry[1]))
+    return entry is not None
 
 
 def _download_object(cache: RangeCache, file: BinaryIO, whole_range: CachedRange) -> None:

@@ -114,6 +114,10 @@ def pin_ranges(file: BinaryIO, ranges: Iterable[tuple[int, int]]) -> None:
         list(pool.map(lambda byte_range: pin_range(file, *byte_range), ranges))
 
 
+def get_version(file: BinaryIO) -> ObjectVersion:
+    return _get_range_reader(file).version
+
+
 def wrap_version(file: BinaryIO, wrap: Callable[[ObjectVersion], ObjectVersion]) -> None:
     """Make an object file read through `wrap` of its version from now on."""
     reader = _get_range_reader(file)

@@ -1,4 +1,4 @@
-"""The header of an MP4 file: reading it in few requests, and a copy without its sample tables."""
+"""Reading an MP4 header in few requests, and a copy of a track's header without its samples."""
 
 import io
 from collections.abc import Iterator
@@ -7,9 +7,10 @@ from typing import Any, BinaryIO, NamedTuple
 
 from headrace.errors import MediaError
 from headrace.media.container.files import preserve_offset
-from headrace.media.container.streams import OpenStream, open_stream
+from headrace.media.container.matroska_header import copy_matroska_header
+from headrace.media.container.streams import OpenStream, get_container_ratio, open_stream
 from headrace.media.validation.damage import DamageLog
-from headrace.media.validation.declared_size import iterate_boxes, read_at
+from headrace.media.validation.declared_size import ASF_SIGNATURE, iterate_boxes, read_at
 from headrace.media.validation.sequences import COLOR_TAGS
 from headrace.storage.reader import is_remote_file, pin_range
 from headrace.units import KIB, MIB
@@ -39,7 +40,7 @@ class TrackHeader(NamedTuple):
     """About 1 KB that gives the decoder of a video track.
 
     Attributes:
-        data: An MP4 file with that track alone, and without samples.
+        data: An MP4 or Matroska file with that track, and without samples.
         decoder_values: What FFmpeg has learned from the timestamps or from the first samples.
     """
 
@@ -72,6 +73,11 @@ def pin_header(file: BinaryIO) -> None:
             return
 
 
+def is_read_on_opening(file: BinaryIO) -> bool:
+    """Return whether each open of `file` visits all of it: every fragment, or every ASF packet."""
+    return is_fragmented(file) or read_at(file, 0, len(ASF_SIGNATURE)) == ASF_SIGNATURE
+
+
 def is_fragmented(file: BinaryIO) -> bool:
     """Return whether `file` is an MP4 file whose header announces movie fragments."""
     file_bytes = file.seek(0, io.SEEK_END) if read_at(file, 4, 4) == b"ftyp" else 0
@@ -85,9 +91,12 @@ def is_fragmented(file: BinaryIO) -> bool:
 def build_track_header(source: OpenStream) -> TrackHeader | None:
     """Return the header of `source`, or None if its decoder also depends on the first packets."""
     with preserve_offset(source.file):
-        file_range = (0, source.file.seek(0, io.SEEK_END))
-        data = _copy_boxes(source.file, file_range, (b"ftyp", b"moov"), source.stream.index)
-    names = ("reorder_depth", *_PROBED_ATTRIBUTES)
+        if source.format_name == "matroska":
+            data = copy_matroska_header(source.file)
+        else:
+            file_range = (0, source.file.seek(0, io.SEEK_END))
+            data = _copy_boxes(source.file, file_range, (b"ftyp", b"moov"), source.stream.index)
+    names = ("reorder_depth", "extradata", *_PROBED_ATTRIBUTES)
     header = TrackHeader(data, {name: getattr(source.stream.cctx, name) for name in names})
     try:
         with header.open_stream() as copy:
@@ -118,4 +127,4 @@ def _copy_boxes(
 def _describe_stream(source: OpenStream) -> list[Any]:
     stream = source.stream
     values = [getattr(stream.cctx, name) for name in _DECODER_ATTRIBUTES]
-    return [*values, stream.sample_aspect_ratio, stream.time_base]
+    return [*values, get_container_ratio(stream), stream.time_base]

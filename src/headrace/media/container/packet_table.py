@@ -2,6 +2,8 @@
 
 import math
 import struct
+import zlib
+from collections.abc import Callable
 from contextlib import suppress
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -24,9 +26,14 @@ from headrace.media.validation.order_counts import OrderCount
 from headrace.media.validation.output_order import is_h264_reordered
 from headrace.media.validation.parameter_sets import ParameterTracker
 
-# The first five columns of a table.
-_ENTRY = struct.Struct("<qqi??")
-_ENTRY_DTYPE = np.dtype("<i8,<i8,<i4,?,?")
+# The timestamp, offset, size, flags and checksum of a scanned packet.
+_ENTRY = struct.Struct("<qqi??I")
+_ENTRY_DTYPE = np.dtype("<i8,<i8,<i4,?,?,<u4")
+# By format, what lies between the position of a packet and its data. A Matroska block has a track
+# number, a timestamp and flags there, unless it is laced.
+_PACKET_HEADER_BYTES = {"mov": 0, "matroska": 4}
+# It has an alpha channel or dynamic HDR metadata, which change no pixels of FFmpeg's decoders.
+_UNUSED_SIDE_DATA = "matroska_block_additional"
 
 
 class PacketTable(NamedTuple):
@@ -37,8 +44,8 @@ class PacketTable(NamedTuple):
         order_counts: The counters of the H.264 or HEVC keyframes that may affect the segment,
             by index. After a join of open GOPs, which timestamps need not show, FFmpeg may drop
             frames.
-        is_scanned: The table comes from the packets, which have been inspected. Otherwise it
-            comes from the index of an MP4 file, and has no `order_counts`.
+        checksums: The CRC-32 of each packet, if the table comes from a scan, which has inspected
+            them. Otherwise it comes from the index of an MP4 file, and has no `order_counts`.
         has_exact_ranges: Each packet is only the bytes at its offset, so it needs no demuxer.
     """
 
@@ -48,8 +55,16 @@ class PacketTable(NamedTuple):
     is_keyframe: NDArray[np.bool_]
     is_discarded: NDArray[np.bool_]
     order_counts: dict[int, OrderCount]
-    is_scanned: bool = False
+    checksums: NDArray[np.uint32] | None = None
     has_exact_ranges: bool = True
+
+    @property
+    def is_scanned(self) -> bool:
+        return self.checksums is not None
+
+    def matches_packet(self, index: int, data: bytes) -> bool:
+        """Return False if a scan has found other `data` in that packet."""
+        return self.checksums is None or zlib.crc32(data) == self.checksums[index]
 
     def select_packets(self, indices: NDArray[np.int64]) -> "PacketTable":
         """Return a table of only those packets, without `order_counts`."""
@@ -60,7 +75,7 @@ class PacketTable(NamedTuple):
             self.is_keyframe[indices],
             self.is_discarded[indices],
             {},
-            self.is_scanned,
+            None if self.checksums is None else self.checksums[indices],
             self.has_exact_ranges,
         )
 
@@ -110,8 +125,16 @@ def matches_first_packet(source: OpenStream, table: PacketTable) -> bool:
     return False
 
 
-def scan_packets(source: OpenStream, end_s: float, damage: DamageLog) -> PacketTable | None:
+def scan_packets(
+    source: OpenStream,
+    end_s: float,
+    damage: DamageLog,
+    on_offset: Callable[[int], None] = lambda _: None,
+) -> PacketTable | None:
     """Demux the stream at least to `end_s`. Return None if no packet can be skipped.
+
+    Args:
+        on_offset: Gets the offset of each packet, once that has been read.
 
     Raises:
         MediaError: The demuxer has found damage before `end_s`, which is not tolerated.
@@ -120,7 +143,8 @@ def scan_packets(source: OpenStream, end_s: float, damage: DamageLog) -> PacketT
     entries, latest_pts = bytearray(), -math.inf
     order_counts: dict[int, OrderCount] = {}
     parameters = ParameterTracker(source.stream.cctx)
-    late_count, has_exact_ranges = 0, source.format_name == "mov"
+    late_count, has_exact_ranges = 0, source.format_name in _PACKET_HEADER_BYTES
+    header_bytes = _PACKET_HEADER_BYTES.get(source.format_name, 0)
     may_hide_reordering, previous_headers = source.stream.cctx.name == "h264", None
     try:
         for index, packet in enumerate(reader.scan_packets()):
@@ -142,9 +166,13 @@ def scan_packets(source: OpenStream, end_s: float, damage: DamageLog) -> PacketT
             is_counted = packet.is_keyframe and late_count <= MAX_REORDER_DEPTH
             if is_counted and (order_count := parameters.parse_order_count(headers)):
                 _add_order_count(order_counts, index, order_count)
-            has_exact_ranges = has_exact_ranges and not list(packet.iter_sidedata())
+            has_exact_ranges = has_exact_ranges and all(
+                item.data_type == _UNUSED_SIDE_DATA for item in packet.iter_sidedata()
+            )
             flags = reader.is_marked_keyframe(packet), packet.is_discard
-            entries += _ENTRY.pack(packet.pts, packet.pos or 0, packet.size, *flags)
+            offset, checksum = (packet.pos or 0) + header_bytes, zlib.crc32(packet)
+            on_offset(offset)
+            entries += _ENTRY.pack(packet.pts, offset, packet.size, *flags, checksum)
             is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
             # The time of a hidden packet says nothing about those of the next edit.
             late_count = late_count + (not packet.is_discard) if is_late else 0
@@ -157,8 +185,17 @@ def scan_packets(source: OpenStream, end_s: float, damage: DamageLog) -> PacketT
         if is_needed and not damage.is_tolerated:
             raise
         return None
-    table = _build_table(np.frombuffer(entries, _ENTRY_DTYPE), order_counts)
-    return table._replace(is_scanned=True, has_exact_ranges=has_exact_ranges) if entries else None
+    if not entries:
+        return None
+    table = _build_table(entries, order_counts)
+    return table._replace(has_exact_ranges=has_exact_ranges and _is_stored_plainly(source, table))
+
+
+def _is_stored_plainly(source: OpenStream, table: PacketTable) -> bool:
+    """Return False for laced blocks, which share an offset, and for a compressed track."""
+    with preserve_offset(source.file):
+        data = read_at(source.file, int(table.offsets[0]), int(table.sizes[0]))
+    return table.matches_packet(0, data) and bool((table.offsets[1:] != table.offsets[:-1]).all())
 
 
 def _add_order_count(order_counts: dict[int, OrderCount], index: int, count: OrderCount) -> None:
@@ -169,8 +206,9 @@ def _add_order_count(order_counts: dict[int, OrderCount], index: int, count: Ord
     order_counts[index] = count
 
 
-def _build_table(entries: NDArray[Any], order_counts: dict[int, OrderCount]) -> PacketTable:
-    pts, offsets, sizes, is_keyframe, is_discarded = (
-        entries[f"f{index}"].copy() for index in range(5)
+def _build_table(entries: bytearray, order_counts: dict[int, OrderCount]) -> PacketTable:
+    records = np.frombuffer(entries, _ENTRY_DTYPE)
+    pts, offsets, sizes, is_keyframe, is_discarded, checksums = (
+        records[name].copy() for name in _ENTRY_DTYPE.names or ()
     )
-    return PacketTable(pts, offsets, sizes, is_keyframe, is_discarded, order_counts)
+    return PacketTable(pts, offsets, sizes, is_keyframe, is_discarded, order_counts, checksums)

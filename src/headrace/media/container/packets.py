@@ -95,6 +95,9 @@ class StreamDecoder:
         self._follows_join = False
         self._keyframe_pts: int | None = None
         self._all_keyframe_pts: set[int | None] = {None}
+        # What `_load_index` has read of an MP4 file's index.
+        self._keyframe_offsets: set[int] = set()
+        self._entry_count, self._last_indexed_offset = 0, -1
         # The error that is damage if a valid packet follows it, or more packets than after a cut.
         self._suspected_cause: str | None = None
         self._later_packet_count = 0
@@ -160,18 +163,24 @@ class StreamDecoder:
 
     def is_marked_keyframe(self, packet: "av.Packet[Any]") -> bool:
         """Return the flag in the index of an MP4 file, which FFmpeg's parser may have replaced."""
-        keyframe_offsets, last_offset = self._mp4_index
-        if packet.pos is None or packet.pos > last_offset:
+        # A file whose header has no samples has no such flags.
+        if packet.pos is None or self._source.format_name != "mov" or not self._stream.frames:
             return packet.is_keyframe
-        return packet.pos in keyframe_offsets
+        if packet.pos > self._last_indexed_offset:
+            self._load_index()
+        if packet.pos > self._last_indexed_offset:
+            return packet.is_keyframe
+        return packet.pos in self._keyframe_offsets
 
-    @cached_property
-    def _mp4_index(self) -> tuple[set[int], int]:
-        """The offsets of the keyframes, and that of the last packet. Fragments have no index."""
-        has_index = self._source.format_name == "mov" and self._stream.frames
-        entries = self._stream.index_entries if has_index else []
-        keyframe_offsets = {entry.pos for entry in entries if entry.is_keyframe}
-        return keyframe_offsets, max((entry.pos for entry in entries), default=-1)
+    def _load_index(self) -> None:
+        """Record the entries that FFmpeg has added, as it does for each fragment that it reads."""
+        entries = self._stream.index_entries
+        for index in range(self._entry_count, len(entries)):
+            entry = entries[index]
+            self._last_indexed_offset = max(self._last_indexed_offset, entry.pos)
+            if entry.is_keyframe:
+                self._keyframe_offsets.add(entry.pos)
+        self._entry_count = len(entries)
 
     def _decode_packets(self) -> Iterator[Any]:
         return self._decode_in_order(self._demux_packets())

@@ -2,8 +2,8 @@
 
 import io
 import re
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
 from operator import attrgetter
@@ -121,7 +121,7 @@ def open_stream(
 ) -> Iterator[OpenStream]:
     """Open the main `kind` stream of `file`. FFmpeg errors in the block become `MediaError`.
 
-    With `is_header`, `file` is an MP4 header whose packets the caller reads from elsewhere.
+    With `is_header`, `file` is a header whose packets the caller reads from elsewhere.
     """
     with open_optional_stream(file, kind, damage, is_header) as source:
         if source is None:
@@ -129,12 +129,25 @@ def open_stream(
         yield source
 
 
-@contextmanager
 def open_optional_stream(
     file: BinaryIO, kind: Literal["video", "audio"], damage: DamageLog, is_header: bool = False
-) -> Iterator[OpenStream | None]:
+) -> AbstractContextManager[OpenStream | None]:
     """Like `open_stream`, but yield None for a readable file without a `kind` stream."""
-    excess_bytes = measure_excess(file, damage)
+    return open_measured_stream(file, kind, damage, measure_excess(file, damage), is_header)
+
+
+@contextmanager
+def open_measured_stream(
+    file: BinaryIO,
+    kind: Literal["video", "audio"],
+    damage: DamageLog,
+    excess_bytes: int | None,
+    is_header: bool = False,
+    *,
+    is_sequential: bool = False,
+) -> Iterator[OpenStream | None]:
+    """With `is_sequential`, FFmpeg reads each movie fragment only when it needs its packets."""
+    demuxer_options = {"fflags": "-genpts+ignidx"} if is_sequential else {}
     head = read_at(file, 0, 8)
     # The index of an MP4 file says all that FFmpeg would learn by decoding the first frames.
     is_indexed = kind == "video" and head.endswith(b"ftyp") and excess_bytes is not None
@@ -146,14 +159,14 @@ def open_optional_stream(
     try:
         with av.logging.Capture() as open_log:
             options = _NO_PROBE_OPTIONS if is_indexed else _PROBE_OPTIONS
-            container = _open_container(file, options)
+            container = _open_container(file, options, None, **demuxer_options)
         if is_indexed:
             open_log.clear()  # It names the decoders that were not allowed.
             if not (is_header or all(stream.frames for stream in container.streams.video)):
                 # The header of a fragmented file has no samples that show the decoder's delay.
                 container.close()
                 with av.logging.Capture() as open_log:
-                    container = _open_container(file)
+                    container = _open_container(file, _PROBE_OPTIONS, None, **demuxer_options)
         with container:
             if (stream := select_stream(file, container, kind)) is None:
                 yield None
@@ -168,6 +181,13 @@ def open_optional_stream(
         raise MediaError(
             f"the file is corrupt, truncated or not in a supported {kind} format: {error.strerror}"
         ) from error
+
+
+def get_container_ratio(stream: Any) -> Any:
+    """Return the container's sample aspect ratio, if it overrides that of the unused decoder."""
+    # FFmpeg gives the stream the codec's ratio if the container has none.
+    ratio = stream.sample_aspect_ratio
+    return ratio if ratio and ratio != stream.cctx.sample_aspect_ratio else None
 
 
 def hide_excess(file: BinaryIO, excess_bytes: int | None) -> BinaryIO:
@@ -219,13 +239,19 @@ def _hide_name(file: BinaryIO) -> Any:
     return SimpleNamespace(read=file.read, seek=file.seek, tell=file.tell)
 
 
-def measure_excess(file: BinaryIO, damage: DamageLog) -> int | None:
-    """Return the size of `file` less its declared size, and report a negative result."""
+def measure_excess(
+    file: BinaryIO, damage: DamageLog, read_size: Callable[[], int | None] | None = None
+) -> int | None:
+    """Return the size of `file` less its declared size, and report a negative result.
+
+    Args:
+        read_size: Replaces `read_declared_size`.
+    """
     file_bytes = file.seek(0, io.SEEK_END)
     if not file_bytes:
         raise MediaError("the file is empty")
     try:
-        declared_bytes = read_declared_size(file, file_bytes)
+        declared_bytes = read_size() if read_size else read_declared_size(file, file_bytes)
     except MediaError as error:
         damage.report_damage(str(error))
         return None

@@ -43,7 +43,7 @@ def read_declared_size(file: BinaryIO, file_bytes: int) -> int | None:
         return None if size_bytes is None else tag_bytes + size_bytes
     head = read_at(file, 0, _HEAD_BYTES)
     if head[4:8] in _FIRST_BOX_TYPES:
-        return _read_mp4_size(file, file_bytes)
+        return Mp4SizeReader(file, file_bytes).read_size()
     if head.startswith(EBML_ID):
         return _parse_matroska_size(head)
     if head.startswith(_MXF_KEY_PREFIX):
@@ -132,50 +132,99 @@ def iterate_boxes(file: BinaryIO, offset: int, end_offset: int) -> Iterator[tupl
         offset += size_bytes
 
 
-def _read_mp4_size(file: BinaryIO, file_bytes: int) -> int | None:
-    """Movie fragments have a stated length only with a segment index or a movie extends header."""
-    declared_bytes = end_offset = indexed_bytes = 0
-    is_fragmented = has_stated_length = False
-    for box_type, offset, end_offset in iterate_boxes(file, 0, file_bytes):
-        if box_type in (b"moov", b"mdat", b"moof") and (has_stated_length or not is_fragmented):
-            declared_bytes = max(declared_bytes, end_offset)
+class Mp4SizeReader:
+    """Checks the top-level boxes in order. An invalid one ends that, and `read_size` reports it.
+
+    Movie fragments have a stated length only with a segment index or a movie extends header.
+
+    Attributes:
+        sample_bytes: The size of the data in the checked `mdat` boxes.
+    """
+
+    def __init__(self, file: BinaryIO, file_bytes: int) -> None:
+        self._file, self._file_bytes = file, file_bytes
+        self._boxes = iterate_boxes(file, 0, file_bytes)
+        self._declared_bytes = self._end_offset = self._indexed_bytes = 0
+        self._is_fragmented = self._has_stated_length = False
+        self._error: MediaError | None = None
+        self._last_type = b""
+        self.sample_bytes = 0
+
+    def announces_size(self) -> bool:
+        """Return whether the boxes before the first samples state the length of the fragments."""
+        while (box_type := self._check_next_box()) and box_type not in (b"moof", b"mdat"):
+            pass
+        return self._has_stated_length or self._indexed_bytes > 0
+
+    def fills_file(self) -> bool:
+        """Return whether the checked boxes end with the file, and not with a `moof` box."""
+        return self._end_offset == self._file_bytes and self._last_type != b"moof"
+
+    def check_boxes(self, offset: int) -> None:
+        """Check the boxes that start at or before `offset`."""
+        while self._end_offset <= offset and self._check_next_box():
+            pass
+
+    def read_size(self) -> int | None:
+        """Check the remaining boxes, and return the result of `read_declared_size`."""
+        file, file_bytes = self._file, self._file_bytes
+        self.check_boxes(file_bytes)
+        if self._error:
+            raise self._error
+        end_offset, declared_bytes = self._end_offset, self._declared_bytes
+        if end_offset < self._indexed_bytes <= file_bytes:
+            raise MediaError(
+                f"the file is corrupt at byte {end_offset}: an indexed fragment is missing"
+            )
+        if self._indexed_bytes:
+            return self._indexed_bytes
+        if not self._is_fragmented:
+            return declared_bytes
+        # FFmpeg takes an invalid box for the end of the file.
+        rest = read_at(file, min(end_offset + 8, file_bytes), _FRAGMENT_SEARCH_BYTES)
+        if b"moof" in rest or b"mfro" in rest:
+            raise MediaError(f"the file is corrupt at byte {end_offset}: invalid box header")
+        return declared_bytes if self._has_stated_length or declared_bytes > file_bytes else None
+
+    def _check_next_box(self) -> bytes | None:
+        """Return the type of the box, or None after the last valid one."""
+        if self._error or not (box := next(self._boxes, None)):
+            return None
+        file, file_bytes, (box_type, offset, end_offset) = self._file, self._file_bytes, box
+        self._end_offset, self._last_type = end_offset, box_type
+        self.sample_bytes += end_offset - offset if box_type == b"mdat" else 0
+        is_declared = self._has_stated_length or not self._is_fragmented
+        if box_type in (b"moov", b"mdat", b"moof") and is_declared:
+            self._declared_bytes = max(self._declared_bytes, end_offset)
         if box_type == b"moov":
             for child_type, *child_range in iterate_boxes(
                 file, offset, min(end_offset, file_bytes)
             ):
                 if child_type == b"mvex":
-                    is_fragmented = True
-                    has_stated_length = _has_fragment_duration(file, *child_range)
+                    self._is_fragmented = True
+                    self._has_stated_length = _has_fragment_duration(file, *child_range)
         elif box_type == b"moof" and end_offset <= file_bytes:
-            _check_fragment(file, offset, end_offset)
+            if (invalid_offset := _find_invalid_box(file, offset, end_offset)) is not None:
+                self._error = MediaError(
+                    f"the file is corrupt at byte {invalid_offset}: invalid movie fragment"
+                )
         elif box_type == b"sidx" and end_offset <= file_bytes:
             references = read_at(file, offset, end_offset - offset)
             references = references[32 if references.startswith(b"\1") else 24 :]
             sizes = struct.iter_unpack(">I8x", references[: len(references) // 12 * 12])
             if len(references) > 12:  # A live stream has one index of one entry per fragment.
                 segment_bytes = sum(size & 0x7FFFFFFF for (size,) in sizes)
-                indexed_bytes = max(indexed_bytes, end_offset + segment_bytes)
-    if end_offset < indexed_bytes <= file_bytes:
-        raise MediaError(
-            f"the file is corrupt at byte {end_offset}: an indexed fragment is missing"
-        )
-    if indexed_bytes:
-        return indexed_bytes
-    if not is_fragmented:
-        return declared_bytes
-    # FFmpeg takes an invalid box for the end of the file.
-    rest = read_at(file, min(end_offset + 8, file_bytes), _FRAGMENT_SEARCH_BYTES)
-    if b"moof" in rest or b"mfro" in rest:
-        raise MediaError(f"the file is corrupt at byte {end_offset}: invalid box header")
-    return declared_bytes if has_stated_length or declared_bytes > file_bytes else None
+                self._indexed_bytes = max(self._indexed_bytes, end_offset + segment_bytes)
+        return box_type
 
 
-def _check_fragment(file: BinaryIO, offset: int, end_offset: int) -> None:
-    """Raise unless valid boxes fill the range. FFmpeg skips the samples after an invalid one."""
+def _find_invalid_box(file: BinaryIO, offset: int, end_offset: int) -> int | None:
+    """Return the start of a range that valid boxes do not fill. FFmpeg skips its samples."""
     tracks = [box[1:] for box in iterate_boxes(file, offset, end_offset) if box[0] == b"traf"]
     for start, end in [(offset, end_offset), *tracks]:
         if max((box[2] for box in iterate_boxes(file, start, end)), default=start) != end:
-            raise MediaError(f"the file is corrupt at byte {start}: invalid movie fragment")
+            return start
+    return None
 
 
 def _has_fragment_duration(file: BinaryIO, offset: int, end_offset: int) -> bool:
@@ -277,11 +326,15 @@ def _read_asf_size(file: BinaryIO, file_bytes: int) -> int | None:
             offset + _ASF_DATA_HEADER_BYTES, end_offset - packet_bytes + 1, packet_bytes
         )
         # FFmpeg skips a packet without the error correction flags that the others start with.
-        flags = {read_at(file, packet_offset, 1) for packet_offset in offsets}
-        packets = (read_at(file, packet_offset, packet_bytes) for packet_offset in offsets)
-        if (b"\x82" in flags and len(flags) > 1) or has_invalid_packet(
-            read_at(file, 0, offset), packets
-        ):
+        flags: set[bytes] = set()
+
+        def read_packet(packet_offset: int) -> bytes:
+            flags.add((packet := read_at(file, packet_offset, packet_bytes))[:1])
+            return packet
+
+        packets = map(read_packet, offsets)
+        is_invalid = has_invalid_packet(read_at(file, 0, offset), packets)
+        if is_invalid or (b"\x82" in flags and len(flags) > 1):
             raise MediaError("the file is corrupt: a data packet has an invalid header")
     return end_offset
 

@@ -12,6 +12,7 @@ from av.video.reformatter import ColorRange
 from numpy.typing import NDArray
 
 from headrace.errors import MediaError
+from headrace.media.container.streams import get_container_ratio
 from headrace.media.rows import Crop, Quality, Size, compute_center_margins
 from headrace.media.validation.sequences import COLOR_TAGS
 from headrace.media.video.scaling import FrameScaler
@@ -42,9 +43,7 @@ class FrameConverter:
         self._stored_size: Size | None = None
         self._size = size
         self._crop = crop
-        # The container's ratio overrides the codec's, and equals it if the container has none.
-        has_own_ratio = stream.sample_aspect_ratio != stream.cctx.sample_aspect_ratio
-        self._container_ratio = stream.sample_aspect_ratio if has_own_ratio else None
+        self._container_ratio = get_container_ratio(stream)
         cropping = stream.cctx.coded_side_data.get("frame_cropping", bytes(16))
         self._container_margins: tuple[int, ...] = struct.unpack_from("<4I", cropping)
 

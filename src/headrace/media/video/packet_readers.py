@@ -1,4 +1,4 @@
-"""The packets of a plan: from FFmpeg's demuxer, or from the offsets in the index of an MP4 file."""
+"""The packets of a plan: from FFmpeg's demuxer, or from the offsets in its table."""
 
 from collections import deque
 from collections.abc import Iterator
@@ -61,7 +61,7 @@ def _take_packets(packets: Packets, timestamps: NDArray[np.int64]) -> Packets:
 def read_packets(
     file: BinaryIO, decoder: Any, plan: DecodingPlan, trust_index: bool, lookahead_count: int = 0
 ) -> Packets:
-    """Read an MP4 file once: the packets to decode, and the heads of the others to inspect.
+    """Read a file once: the packets to decode, and the heads of the others to inspect.
 
     Args:
         trust_index: Read only the packets to decode.
@@ -131,6 +131,8 @@ def _inspect_ranges(
 
 
 def _build_packet(plan: DecodingPlan, index: int, data: bytes) -> "av.Packet[Any]":
+    if not plan.table.matches_packet(index, data):
+        raise PlanMismatchError("a packet is not the bytes at its offset")
     # Unlike a packet that wraps `data`, this one has the padding that decoders may read.
     packet: av.Packet[Any] = av.Packet(len(data))
     packet.update(data)

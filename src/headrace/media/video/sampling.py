@@ -17,10 +17,12 @@ from numpy.typing import NDArray
 
 from headrace.batch.splits import SplitMismatchError
 from headrace.media.container.cuts import MAX_REORDER_DEPTH
+from headrace.media.container.fragment_scan import FragmentOrderError, scan_fragments
 from headrace.media.container.mp4_header import (
     TrackHeader,
     build_track_header,
     is_fragmented,
+    is_read_on_opening,
     pin_header,
 )
 from headrace.media.container.packet_table import (
@@ -34,7 +36,7 @@ from headrace.media.container.streams import OpenStream, open_stream
 from headrace.media.container.timestamps import StreamClock
 from headrace.media.rows import Crop, Quality, Size
 from headrace.media.validation.damage import DamageLog
-from headrace.media.validation.declared_size import EBML_ID, read_at
+from headrace.media.validation.declared_size import ASF_SIGNATURE, EBML_ID, read_at
 from headrace.media.validation.order_counts import ORDER_COUNT_CODECS
 from headrace.media.video.frame_index import FrameIndex
 from headrace.media.video.frames import FrameConverter
@@ -91,12 +93,8 @@ class VideoSampler:
         plan, next_index = None, 0
         if self.selection != FrameSelection():
             with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
-                table, build_plan = self._read_table(source := self._open_stream(stack))
-                if table.is_scanned:
-                    stack.close()
-                plan = build_plan()
-                source = self._open_stream(stack) if table.is_scanned else source
-                for frame in self._decode_plan(source, plan, self._read_whole_file(source, plan)):
+                source, plan, packets = self._prepare_whole_file(stack)
+                for frame in self._decode_plan(source, plan, packets):
                     next_index = frame.frame_index + 1
                     yield frame
                 return
@@ -111,14 +109,16 @@ class VideoSampler:
     def plan_recording(self) -> PartPlan | None:
         """Return a plan that can be sliced, if any. Of an MP4 file, only the header is read."""
         self._prepare_file(is_planned=True)
-        with contextlib.suppress(PlanMismatchError):
-            with open_stream(self.file, "video", self.damage) as source:
-                if not can_seek(source):
-                    return None
-                table, build_plan = self._read_table(source)
-                header = build_track_header(source) if table.has_exact_ranges else None
+        with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
+            source, table = self._open_table(stack, needs_seeking=True)
+            build_plan = self._prepare_plan(source, table)
+            header = build_track_header(source) if table.has_exact_ranges else None
+            # Otherwise each part would visit every fragment, or seek without cues from the start.
+            has_cues = source.format_name == "matroska" and source.has_declared_size
+            if header or has_cues or not table.is_scanned:
                 pixel_count = source.stream.cctx.width * source.stream.cctx.height
-            return PartPlan(build_plan(), header, pixel_count)
+                stack.close()
+                return PartPlan(build_plan(), header, pixel_count)
         return None
 
     def decode_part(self, part: PartPlan) -> Iterator[Frame]:
@@ -150,33 +150,63 @@ class VideoSampler:
         if not is_remote_file(self.file):
             return
         pin_header(self.file)
-        # Opening a fragmented file reads every fragment, and a plan scans a Matroska file.
+        # A plan scans a Matroska file.
         is_scanned_fully = is_planned and self.selection.end_s == math.inf
-        if is_fragmented(self.file) or (is_scanned_fully and read_at(self.file, 0, 4) == EBML_ID):
+        is_matroska = read_at(self.file, 0, len(EBML_ID)) == EBML_ID
+        if is_read_on_opening(self.file) or (is_scanned_fully and is_matroska):
             use_copy(self.file, may_create=True)
 
     def _check_damage(self, suspect_pts: int) -> None:
         """Raise `MediaError` if that spares the file an unsplit decode that would end with one."""
         self._prepare_file(is_planned=True)
-        with contextlib.suppress(PlanMismatchError):
-            with open_stream(self.file, "video", self.damage) as source:
-                _, build_plan = self._read_table(source)
+        with contextlib.ExitStack() as stack, contextlib.suppress(PlanMismatchError):
+            build_plan = self._prepare_plan(*self._open_table(stack))
+            stack.close()
             plan = build_plan()
             check_damage(lambda: open_stream(self.file, "video", self.damage), plan, suspect_pts)
 
     def _open_stream(self, stack: contextlib.ExitStack) -> OpenStream:
         return stack.enter_context(open_stream(self.file, "video", self.damage))
 
-    def _read_table(self, source: OpenStream) -> tuple[PacketTable, Callable[[], DecodingPlan]]:
-        """Return the packets, and a function that plans their decoding once `source` is closed.
+    def _open_table(
+        self, stack: contextlib.ExitStack, *, needs_seeking: bool = False
+    ) -> tuple[OpenStream, PacketTable]:
+        """Return the stream and its packets, or raise `PlanMismatchError`. A scan consumes it."""
 
-        Either raises `PlanMismatchError` if there is no plan. A scan consumes the demuxer.
-        """
-        if not can_skip_packets(source) or self.damage.is_damaged:
-            raise PlanMismatchError("the format allows no plan")
-        table = read_mp4_table(source) or scan_packets(source, self.selection.end_s, self.damage)
+        def check_stream(source: OpenStream) -> None:
+            is_usable = can_skip_packets(source) and (can_seek(source) or not needs_seeking)
+            if not is_usable or self.damage.is_damaged:
+                raise PlanMismatchError("the format allows no plan")
+
+        if read_at(self.file, 0, len(ASF_SIGNATURE)) == ASF_SIGNATURE:
+            raise PlanMismatchError("ASF allows no plan, and opening it reads all of it")
+        source = table = None
+        if self._needs_sequential_scan():
+            with contextlib.suppress(FragmentOrderError):
+                source, table = stack.enter_context(scan_fragments(self.file, check_stream))
+        if source is None:
+            check_stream(source := self._open_stream(stack))
+            end_s = self.selection.end_s
+            table = read_mp4_table(source) or scan_packets(source, end_s, self.damage)
         if not table:
             raise PlanMismatchError("the packets do not predict the frames")
+        return source, table
+
+    def _needs_sequential_scan(self) -> bool:
+        is_whole = self.selection.end_s == math.inf and not self.damage.is_tolerated
+        file = self.file
+        return (
+            is_whole
+            and is_remote_file(file)
+            and is_fragmented(file)
+            and not use_copy(file, may_create=False)
+        )
+
+    def _prepare_plan(self, source: OpenStream, table: PacketTable) -> Callable[[], DecodingPlan]:
+        """Return a function that builds the plan, also once `source` has released its index.
+
+        Either raises `PlanMismatchError` if there is no plan.
+        """
         if not (table.is_scanned or matches_first_packet(source, table)):
             raise PlanMismatchError("the demuxer does not give the packets in the index")
         clock, is_complete = StreamClock(source), source.has_declared_size
@@ -191,12 +221,26 @@ class VideoSampler:
                 raise PlanMismatchError("the packets after a join give no frames")
             return index.build_plan(self.selection)
 
-        return table, build_plan
+        return build_plan
+
+    def _prepare_whole_file(
+        self, stack: contextlib.ExitStack
+    ) -> tuple[OpenStream, DecodingPlan, Packets]:
+        """Return a stream with an unused decoder, the plan and its packets."""
+        source, table = self._open_table(stack)
+        build_plan = self._prepare_plan(source, table)
+        if not table.is_scanned:
+            return source, (plan := build_plan()), self._read_whole_file(source, plan)
+        header = build_track_header(source) if table.has_exact_ranges else None
+        stack.close()
+        plan = build_plan()
+        if header is None:
+            return (source := self._open_stream(stack)), plan, demux_packets(source, plan)
+        source = stack.enter_context(header.open_stream())
+        return source, plan, read_packets(self.file, source.stream.cctx, plan, trust_index=True)
 
     def _read_whole_file(self, source: OpenStream, plan: DecodingPlan) -> Packets:
         """Unlike those of a part, these frames cannot be withdrawn, so inspection runs ahead."""
-        if plan.table.is_scanned:
-            return demux_packets(source, plan)
         decoder = source.stream.cctx
         # The frames that `frame_count` selects depend on all packets.
         if self.selection.frame_count and not self.trust_index:
@@ -234,6 +278,8 @@ class VideoSampler:
         """Decode the video to count its frames, and return those that `frame_count` selects."""
         if self.selection.frame_count is None:
             return None
+        if self.selection.end_s == math.inf:
+            use_copy(self.file, may_create=True)
         with open_stream(self.file, "video", self.damage) as source:
             times_s, keyframe_flags = array("d"), bytearray()
             for frame in self._decode_all_frames(source, wrap_picture=lambda _: None):
