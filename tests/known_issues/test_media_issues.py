@@ -13,7 +13,6 @@ from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
 from tests.media.test_damaged_files import overwrite_near_packet
 from tests.media.test_image_structure import decode_image, encode_image
-from tests.media.test_removed_ranges import DURATION_S, encode_source, remove_ranges
 from tests.media.test_timestamps import encode_with_late_frames, list_times
 from tests.support.expected_failures import build_xfail_param
 from tests.support.media_files import (
@@ -170,19 +169,3 @@ def test_overwritten_jpeg_data_never_gives_wrong_pixels(mask):
         changed_data = data[:offset] + bytes([data[offset] ^ mask]) + data[offset + 1 :]
         with contextlib.suppress(MediaError):
             np.testing.assert_array_equal(decode_image(changed_data), decode_image(data))
-
-
-@pytest.mark.parametrize(
-    "removed_ranges_s",
-    [[], build_xfail_param([(3.9, 5.45)], reason="packets without a frame are counted")],
-)
-def test_selection_after_a_removed_range_has_the_indexes_of_the_full_decode(removed_ranges_s):
-    source = encode_source("mpegts", DURATION_S, b_frame_count=3)
-    row = {"data": remove_ranges(source, "mpegts", removed_ranges_s)}
-
-    all_frames, keyframes = (
-        {(item["frame_index"], item["timestamp_s"]) for item in decoder(row)}
-        for decoder in (VideoDecoder(), VideoDecoder(keyframes_only=True))
-    )
-
-    assert keyframes <= all_frames

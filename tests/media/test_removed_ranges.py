@@ -7,6 +7,7 @@ import random
 import av
 import pytest
 
+from headrace.media.video import VideoDecoder
 from tests.media.test_timestamps import (
     encode_markers,
     encode_with_late_frames,
@@ -100,3 +101,18 @@ def test_times_after_cuts_at_open_gops_are_the_declared_ones(codec):
     times_s = list_times(remove_ranges(source, "matroska", ranges_s))
 
     assert times_s[-1] == pytest.approx(499 / 25 - 6)
+
+
+@pytest.mark.parametrize("b_frame_count", [0, 1, 3])
+@pytest.mark.parametrize("range_s", [(3.9, 5.45), (2.54, 5.4), (4.99, 5.93), (7.48, 8.07)])
+def test_selection_after_a_removed_range_has_the_indexes_of_the_full_decode(range_s, b_frame_count):
+    source = encode_source("mpegts", DURATION_S, b_frame_count=b_frame_count)
+    row = {"data": remove_ranges(source, "mpegts", [range_s]), "start": 30}
+    decoders = [VideoDecoder(keyframes_only=True), VideoDecoder(start_column="start")]
+
+    all_frames, keyframes, segment = (
+        {(item["frame_index"], item["timestamp_s"]) for item in decoder(row)}
+        for decoder in (VideoDecoder(), *decoders)
+    )
+
+    assert keyframes <= all_frames and segment <= all_frames

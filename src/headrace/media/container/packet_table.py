@@ -23,7 +23,7 @@ from headrace.media.container.timestamps import StreamClock
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import read_at
 from headrace.media.validation.order_counts import OrderCount
-from headrace.media.validation.output_order import is_h264_reordered
+from headrace.media.validation.output_order import CountOrderTracker, is_h264_reordered
 from headrace.media.validation.parameter_sets import ParameterTracker
 
 # The timestamp, offset, size, flags and checksum of a scanned packet.
@@ -146,12 +146,19 @@ def scan_packets(
     late_count, has_exact_ranges = 0, source.format_name in _PACKET_HEADER_BYTES
     header_bytes = _PACKET_HEADER_BYTES.get(source.format_name, 0)
     may_hide_reordering, previous_headers = source.stream.cctx.name == "h264", None
+    # In other formats, a full decode reports a dropped picture as damage.
+    may_drop_pictures = may_hide_reordering and source.has_discontinuities
+    count_order = CountOrderTracker(parameters)
     try:
         for index, packet in enumerate(reader.scan_packets()):
             if packet is None or source.follows_jump(index):
                 return None
             headers = parameters.inspect_packet(packet)
             if packet.pts is None or not parameters.has_independent_keyframes:
+                return None
+            if may_drop_pictures and not count_order.check_picture(
+                packet.pts, packet.is_keyframe, headers
+            ):
                 return None
             may_hide_reordering &= packet.pts > latest_pts
             latest_pts = max(latest_pts, packet.pts)

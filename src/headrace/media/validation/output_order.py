@@ -5,7 +5,10 @@ from typing import Any, NamedTuple
 import av
 
 from headrace.media.validation.bitstream import H264_NON_IDR_SLICE, PacketHeaders
+from headrace.media.validation.order_counts import OrderCount
 from headrace.media.validation.parameter_sets import ParameterTracker
+
+_H264_REFERENCE_MASK = 0x60
 
 
 class _Picture(NamedTuple):
@@ -49,6 +52,37 @@ class OutputOrderTracker:
             self._parameters.parse_order_count(item.headers) for item in (picture, previous)
         )
         return not (count and previous_count and count.is_before(previous_count))
+
+
+class CountOrderTracker:
+    """Finds the H.264 pictures whose order counts contradict their timestamps.
+
+    That is so if a range was removed and the stream continues within a GOP. The decoder then drops
+    the pictures that seem late, without an error.
+    """
+
+    def __init__(self, parameters: ParameterTracker) -> None:
+        self._parameters = parameters
+        # The picture of the current GOP that is shown last.
+        self._latest: tuple[int, OrderCount] | None = None
+        self._next_frame_number: int | None = None
+
+    def check_picture(self, pts: int, is_keyframe: bool, headers: PacketHeaders) -> bool:
+        """Record the next inspected packet, and return False if it contradicts an earlier one."""
+        count = self._parameters.parse_order_count(headers)
+        if is_keyframe:
+            self._latest = self._next_frame_number = None
+        if count is None or count.value is None:
+            return True
+        if count.step == 1:  # It is a frame number, which grows after each reference picture.
+            is_expected = self._next_frame_number in (None, count.value)
+            is_reference = headers.slice_head[0] & _H264_REFERENCE_MASK > 0
+            self._next_frame_number = (count.value + is_reference) % (1 << count.bit_count)
+            return is_expected
+        if self._latest and pts < self._latest[0]:
+            return count.is_before(self._latest[1])
+        latest, self._latest = self._latest, (pts, count)
+        return latest is None or latest[1].is_before(count)
 
 
 def is_h264_reordered(
