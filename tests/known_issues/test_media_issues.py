@@ -9,6 +9,8 @@ import pytest
 
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
+from headrace.media.probe.properties import read_properties
+from headrace.media.validation.damage import DamageLog
 from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
 from tests.media.test_damaged_files import overwrite_near_packet
@@ -169,3 +171,18 @@ def test_overwritten_jpeg_data_never_gives_wrong_pixels(mask):
         changed_data = data[:offset] + bytes([data[offset] ^ mask]) + data[offset + 1 :]
         with contextlib.suppress(MediaError):
             np.testing.assert_array_equal(decode_image(changed_data), decode_image(data))
+
+
+@pytest.mark.xfail(
+    reason="only a pass over the file finds the joins", strict=True, raises=AssertionError
+)
+@pytest.mark.parametrize("container_format", ["mpegts", "matroska"])
+def test_duration_of_concatenated_recordings_is_their_sum_or_null(container_format):
+    data = b"".join(
+        encode_video(build_noise(frame_count, 16, 16), container_format=container_format)
+        for frame_count in (100, 50)
+    )
+
+    duration_s = read_properties(io.BytesIO(data), DamageLog(is_tolerated=False)).duration_s
+
+    assert duration_s in (None, pytest.approx(6, abs=0.2))
