@@ -2,6 +2,8 @@
 
 import ctypes
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 _MFD_CLOEXEC = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
@@ -19,6 +21,9 @@ MALLOC_THRESHOLD_VARIABLES = {
 }
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
+
+# What `set_malloc_thresholds` has last set, or 0.
+_mmap_threshold_bytes = 0
 
 
 def call_libc(name: str, *arguments: object) -> int:
@@ -50,8 +55,26 @@ def release_free_memory() -> None:
 
 def set_malloc_thresholds(size_bytes: int) -> None:
     """Keep two freed blocks of `size_bytes`, unless the C library refuses that size."""
+    global _mmap_threshold_bytes
     if hasattr(_LIBC, "mallopt") and call_libc("mallopt", _M_MMAP_THRESHOLD, size_bytes):
         call_libc("mallopt", _M_TRIM_THRESHOLD, 2 * size_bytes)
+        _mmap_threshold_bytes = size_bytes
+
+
+@contextmanager
+def map_large_blocks(min_bytes: int) -> Iterator[None]:
+    """Give each block of `min_bytes` a mapping, in which `realloc` grows it without leaving a gap.
+
+    It does nothing unless `set_malloc_thresholds` has set a threshold that it can restore.
+    """
+    if _mmap_threshold_bytes <= min_bytes:
+        yield
+        return
+    call_libc("mallopt", _M_MMAP_THRESHOLD, min_bytes)
+    try:
+        yield
+    finally:
+        call_libc("mallopt", _M_MMAP_THRESHOLD, _mmap_threshold_bytes)
 
 
 def create_memfd(name: str) -> int:

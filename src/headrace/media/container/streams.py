@@ -16,11 +16,12 @@ from av.container import InputContainer
 from av.stream import Discard, Disposition
 
 from headrace.errors import MediaError
+from headrace.libc import map_large_blocks
 from headrace.media.container.edit_lists import EditedTrack, build_edited_track, read_edits
 from headrace.media.container.files import open_view, preserve_offset
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import measure_id3_tags, read_at, read_declared_size
-from headrace.units import KIB
+from headrace.units import KIB, MIB
 
 MAX_FRAME_PIXELS = 16384 * 8192
 
@@ -47,6 +48,8 @@ _TRANSPORT_PROBE_BYTES = 2040
 _SHORT_TRANSPORT_STREAM = re.compile(rb"(\x47.{187}){3,10}", re.DOTALL)
 # As much as the ffmpeg command reads before it selects a stream.
 PROBE_BYTES = 5_000_000
+# FFmpeg grows the arrays of an index in turn. In the heap, their gaps exceed their own size.
+_MIN_MAPPED_BYTES = 4 * MIB
 
 LogRecords = list[tuple[int, str, str]]
 
@@ -224,13 +227,14 @@ def _open_container(
     elif _SHORT_TRANSPORT_STREAM.fullmatch(read_at(file, 0, _TRANSPORT_PROBE_BYTES)):
         format_name = "mpegts"
     file.seek(0)
-    container: InputContainer = av.open(
-        _hide_name(file),
-        "r",
-        format_name,
-        options=options,
-        container_options=_CONTAINER_OPTIONS | demuxer_options,
-    )
+    with map_large_blocks(_MIN_MAPPED_BYTES):
+        container: InputContainer = av.open(
+            _hide_name(file),
+            "r",
+            format_name,
+            options=options,
+            container_options=_CONTAINER_OPTIONS | demuxer_options,
+        )
     return container
 
 
