@@ -1,14 +1,18 @@
-"""The plan of a long video has no Python object per frame."""
+"""The plan of a long video has no Python object per frame, and FFmpeg indexes only its track."""
 
+import io
 import tracemalloc
 
 import av
 import numpy as np
 import pytest
 
+from headrace.media.container import hidden_tracks
+from headrace.media.container.streams import open_stream
+from headrace.media.validation.damage import DamageLog
 from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
-from tests.support.media_files import copy_packets, encode_video
+from tests.support.media_files import build_noise, copy_packets, encode_video, open_output
 from tests.support.media_parts import StoredObject
 
 FRAME_COUNT = 60_000
@@ -51,3 +55,37 @@ def test_plan_takes_few_bytes_per_frame(data, options):
 
     assert sum(split.row_counts) == options.get("frame_count", FRAME_COUNT)
     assert peak_bytes < MAX_BYTES_PER_FRAME * FRAME_COUNT, peak_bytes / FRAME_COUNT
+
+
+def delay_tracks(data, delays_s, options, is_audio_first):
+    file = io.BytesIO()
+    with av.open(io.BytesIO(data)) as source, open_output(file, "mp4", options) as container:
+        templates = list(source.streams)[:: -1 if is_audio_first else 1]
+        streams = {item.index: container.add_stream_from_template(item) for item in templates}
+        for packet in source.demux():
+            if packet.size:
+                shift = round(delays_s[packet.stream_index] / packet.time_base)
+                packet.pts, packet.dts = packet.pts + shift, packet.dts + shift
+                packet.stream = streams[packet.stream_index]
+                container.mux(packet)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("is_audio_first", [False, True])
+@pytest.mark.parametrize("options", [{}, {"use_editlist": "0"}])
+@pytest.mark.parametrize(
+    "delays_s", [(0, 0), (0.5, 0), (0, 0.5), (0.7, 0.3), (0.3, 0.7), (-0.3, 0.2)]
+)
+def test_hidden_tracks_change_no_row(delays_s, options, is_audio_first, monkeypatch):
+    data = delay_tracks(
+        encode_video(build_noise(50, 16, 16), audio_s=2), delays_s, options, is_audio_first
+    )
+    decoders = [VideoDecoder(), VideoDecoder(fps=3)]
+    expected_rows = [list(decoder({"data": data})) for decoder in decoders]
+    monkeypatch.setattr(hidden_tracks, "_MIN_HEADER_BYTES", 0)
+
+    rows = [list(decoder({"data": data})) for decoder in decoders]
+
+    np.testing.assert_equal(rows, expected_rows)
+    with open_stream(io.BytesIO(data), "video", DamageLog(is_tolerated=False)) as source:
+        assert len(source.container.streams.audio) == is_audio_first

@@ -19,6 +19,7 @@ from headrace.errors import MediaError
 from headrace.libc import map_large_blocks
 from headrace.media.container.edit_lists import EditedTrack, build_edited_track, read_edits
 from headrace.media.container.files import open_view, preserve_offset
+from headrace.media.container.hidden_tracks import split_tracks
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import measure_id3_tags, read_at, read_declared_size
 from headrace.units import KIB, MIB
@@ -61,6 +62,7 @@ class OpenStream:
     Attributes:
         excess_bytes: What the file has beyond its declared size, or None if it declares none.
         open_log: The errors that FFmpeg logged while it read the start of the file.
+        hidden_start_time: The start time of the audio tracks, if some are hidden from `container`.
     """
 
     file: BinaryIO
@@ -68,6 +70,13 @@ class OpenStream:
     stream: Any
     excess_bytes: int | None
     open_log: LogRecords
+    hidden_start_time: int | None = None
+
+    @property
+    def start_time(self) -> int | None:
+        """The start of the earliest track, in units of `av.time_base`."""
+        times = (self.container.start_time, self.hidden_start_time)
+        return min((time for time in times if time is not None), default=None)
 
     @cached_property
     def format_name(self) -> str:
@@ -162,14 +171,19 @@ def open_measured_stream(
     try:
         with av.logging.Capture() as open_log:
             options = _NO_PROBE_OPTIONS if is_indexed else _PROBE_OPTIONS
-            container = _open_container(file, options, None, **demuxer_options)
+            view, hidden_start_time = file, None
+            if is_indexed and (views := split_tracks(file)):
+                with _open_container(views.audio, options) as audio_tracks:
+                    hidden_start_time = audio_tracks.start_time
+                view = file if hidden_start_time is None else views.video
+            container = _open_container(view, options, None, **demuxer_options)
         if is_indexed:
             open_log.clear()  # It names the decoders that were not allowed.
             if not (is_header or all(stream.frames for stream in container.streams.video)):
                 # The header of a fragmented file has no samples that show the decoder's delay.
                 container.close()
                 with av.logging.Capture() as open_log:
-                    container = _open_container(file, _PROBE_OPTIONS, None, **demuxer_options)
+                    container = _open_container(view, _PROBE_OPTIONS, None, **demuxer_options)
         with container:
             if (stream := select_stream(file, container, kind)) is None:
                 yield None
@@ -179,7 +193,7 @@ def open_measured_stream(
             for other in container.streams:
                 other.discard = Discard.default if other.index == stream.index else Discard.all
             _configure_decoder(stream.cctx, damage)
-            yield OpenStream(file, container, stream, excess_bytes, open_log)
+            yield OpenStream(file, container, stream, excess_bytes, open_log, hidden_start_time)
     except av.FFmpegError as error:
         raise MediaError(
             f"the file is corrupt, truncated or not in a supported {kind} format: {error.strerror}"

@@ -201,7 +201,9 @@ class FrameClock(StreamClock):
     @cached_property
     def _restart_steps(self) -> Iterator[float]:
         """All streams take the same steps, which keeps them in sync."""
-        if self._source.has_discontinuities or len(self._source.list_program_streams()) < 2:
+        stream_count = len(self._source.list_program_streams())
+        is_alone = stream_count < 2 and self._source.hidden_start_time is None
+        if self._source.has_discontinuities or is_alone:
             return iter([])
         with self._source.reopen_stream(self._source.stream.index) as source:
             return iter(measure_restart_steps(demux_program(source, on_error=lambda _: None)))
@@ -214,7 +216,7 @@ def _round_time(time_s: float) -> float:
 def _find_start_s(source: OpenStream) -> float:
     """Return the earliest timestamp of the streams that have the clock of the stream."""
     container, streams = source.container, source.list_program_streams()
-    start_s = (container.start_time or 0) / av.time_base
+    start_s = (source.start_time or 0) / av.time_base
     if len(container.programs) > 1:
         starts_s = [float(s.start_time * s.time_base) for s in streams if s.start_time is not None]
         return min(starts_s, default=start_s)
