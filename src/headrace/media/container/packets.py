@@ -65,7 +65,8 @@ def is_frame_damaged(frame: Any) -> bool:
 def find_skip_message(log_records: LogRecords) -> str | None:
     """Return the first of the captured `log_records` that reports skipped data."""
     for level, component, text in log_records:
-        if level <= av.logging.ERROR and component in _SKIPPING_COMPONENTS and "pts" not in text:
+        is_harmless = "pts" in text or (component == "ogg" and "picture" in text)  # Cover art.
+        if level <= av.logging.ERROR and component in _SKIPPING_COMPONENTS and not is_harmless:
             return text.strip()
     return None
 

@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 
 HDR_TRANSFERS = (ColorTrc.SMPTE2084, ColorTrc.ARIB_STD_B67)
 
+# A conversion has temporary arrays of about 40 bytes per pixel.
+_STRIP_PIXELS = 1 << 15
 _REFERENCE_WHITE_NITS = 203
 # Linear light indexes a table of 65536 entries, in which reference white has this index.
 _REFERENCE_WHITE_INDEX = 4096
@@ -24,6 +26,15 @@ def map_to_srgb(pixels: NDArray[np.uint16], transfer: int, primaries: int) -> ND
 
     Untagged `primaries` are those of BT.2020.
     """
+    result = np.empty(pixels.shape, np.uint8)
+    row_count = max(1, _STRIP_PIXELS // pixels.shape[1])
+    for start in range(0, len(pixels), row_count):
+        strip = slice(start, start + row_count)
+        result[strip] = _map_strip(pixels[strip], transfer, primaries)
+    return result
+
+
+def _map_strip(pixels: NDArray[np.uint16], transfer: int, primaries: int) -> NDArray[np.uint8]:
     light = _build_light_table(transfer).take(pixels)
     if primaries == ColorPrimaries.SMPTE432:
         light = light @ _DISPLAY_P3_TO_BT709.T
