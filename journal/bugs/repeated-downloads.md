@@ -33,3 +33,8 @@ they give the full number of rows instead of an entry. All have one frame per fr
 - Each part still requests and decodes the first frame. That request overlaps the part's first block. Sending only its parameter sets would lose the orientation and the encoder's version, on which FFmpeg's H.264 decoder depends.
 
 **Test.** `tests/media/test_read_amplification.py`.
+
+## The archive's requests
+
+One run of `benchmarks.archive` on two busy cores, with 9 recordings, read 1.03 times the bytes in requests of 3.3 MB. With 4 of 9 recordings damaged, another read 1.31 times, in 3.3 MB: each proof of damage inspects the file up to the damage.
+Every row and entry was right. The round trip at the start of a part, and the three of each input, were not changed.
