@@ -103,7 +103,8 @@ def test_flame_graph_of_a_fused_stage_has_only_that_stage(cluster, run_profile, 
 def test_each_stage_of_a_job_with_several_tables_can_be_profiled(cluster, run_profile, tmp_path):
     frames = ITEMS.map(RESIZE)
     pipeline = hr.combine(
-        frames.map_batches(EMBED).write_delta(tmp_path / "embeddings"),
+        # With the plan's batch size, seconds can pass between two calls.
+        frames.map_batches(EMBED, batch_size=2).write_delta(tmp_path / "embeddings"),
         frames.map(CAPTION).write_delta(tmp_path / "captions"),
     )
     names = {"resize_frame", "embed_batch", "caption_frame"}
