@@ -137,3 +137,10 @@ def test_busy_worker_keeps_a_burst_of_rows_from_peers_until_its_last_part(
     sender = Sender(context, flow, links, [decoders, *decoders.later_pools])
 
     assert sender.compute_offered_rows(2) == expected_count
+
+
+@pytest.mark.parametrize("is_steady", [False, True])
+def test_grant_tells_a_decoder_whether_the_cores_are_the_limit(decoders, is_steady):
+    decoders.context.is_steady = is_steady
+
+    assert decoders.build_grant(0, MIB).is_steady == is_steady

@@ -19,6 +19,9 @@ from headrace.units import MIB
 # The limit doubles with each block, so that a pipeline starts quickly.
 _FIRST_BLOCK_AGE_S = 0.002
 _MAX_BLOCK_AGE_S = 0.25
+# While the cores are the limit, the supervisor's time for each block is taken from the stages.
+# See journal/archive-efficiency.md.
+_STEADY_BLOCK_AGE_S = 1.0
 # A block holds the rows of this many full segments. Tiny rows could be minutes of a model's work.
 _MAX_BLOCK_SEGMENTS = 8
 # Blocks for larger records are requested when their exact size is known, and not ahead of time.
@@ -264,7 +267,9 @@ class SegmentWriter:
         self.wait_s += now_s - start_s
         self._context.status.end_output_wait()
         self._is_block_requested = False
-        self._emit_deadline_s = now_s + self._block_age_s
+        self._emit_deadline_s = now_s + (
+            _STEADY_BLOCK_AGE_S if block.is_steady else self._block_age_s
+        )
         self._block_age_s = min(_MAX_BLOCK_AGE_S, 2 * self._block_age_s)
         self._segment_rows, self.stage_count = block.segment_rows, block.stage_count
         self._free_rows = _MAX_BLOCK_SEGMENTS * block.segment_rows

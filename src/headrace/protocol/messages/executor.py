@@ -103,6 +103,8 @@ class GrantBlock(_Message):
     segment_rows: int
     # Unless 0, emit the output of this many fused stages, and leave the rest to other executors.
     stage_count: int = 0
+    # Whether the worker's cores are the limit, so that no consumer gains from a partial block.
+    is_steady: bool = False
 
 
 class DiscardAttempts(_Message):

@@ -369,7 +369,8 @@ class Pool(ABC):
         segment_rows = self._target_queue.compute_segment_rows(
             is_ending=self.context.is_out_of_inputs
         )
-        return GrantBlock(offset, size_bytes, segment_rows, self._stage_count)
+        is_steady = self.context.is_steady and not self.is_concurrent
+        return GrantBlock(offset, size_bytes, segment_rows, self._stage_count, is_steady)
 
     def count_calls(self, executors: list[ExecutorState]) -> int:
         """Return the most calls that `executors` of this pool can have in flight."""
