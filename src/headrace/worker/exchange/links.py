@@ -188,8 +188,15 @@ class LinkTable:
     def release_attempts(self, executors: Iterable[ExecutorState]) -> None:
         """Leave the attempts of others that have no rows here, without ending them elsewhere."""
         flow = self._flow
+        # The peer may have just granted credit on a closing link, and would take the released
+        # attempts for lost with that link.
+        closing_peers = {link.peer for link in self.links.values() if link.is_closing}
         # With an unspent credit, more rows of any attempt may be on their way.
-        idle_links = [link for link in self.links.values() if not link.granted_credits]
+        idle_links = [
+            link
+            for link in self.links.values()
+            if not (link.granted_credits or link.peer in closing_peers)
+        ]
         linked_ids = {key for link in idle_links for key in link.attempt_ids}
         if attempt_ids := {key for key in linked_ids if self._may_release(flow.attempts[key])}:
             attempt_ids.difference_update([s.attempt_id for s in flow.iterate_segments(executors)])
