@@ -149,3 +149,20 @@ They have a price: the loss of any of those workers restarts the unstored parts 
 
 **What stands in the way.** On 2 cores, supervisors, the kernel and the slower decoders take 6 to 7 points, and all three follow the number of wakeups. Only fewer and larger messages would change that:
 blocks and model calls of a second or more instead of 0.25 and 0.4 s, and results that go to the writer without a request for credit.
+
+## Fewer wakeups
+
+In the steady state, the supervisor of a worker of 2 cores took 35 ms/s on a Xeon, of which its state machine had 18. That ran 29 times per second: 8 times for a model's task, 6 for a decoder's block, 8 for transfers and 2 for a tick.
+Ticks were a fifth of its time. An idle supervisor ticks five times as often, but takes no time from a stage, so that was left alone.
+
+Four variants ran side by side on an idle EPYC, for three seeds, with `--workers 3 --minutes-per-core 15 --mean-minutes 5 --stored-gb 1.5`. The base is 497e2db8, and no row was wrong.
+
+| | Supervisors, % of the cores | Decoders, % | Idle in the last tenth, % | Peak MiB | Efficiency |
+|---|---|---|---|---|---|
+| Before | 1.46, 1.56, 1.45 | 88.5, 89.2, 89.5 | 29, 33, 34 | 1,747, 1,853, 1,739 | 0.844, 0.857, 0.858 |
+| **Blocks of up to 1 s instead of 0.25 s while the cores are the limit** | 1.35, 1.34, 1.23 | 89.0, 89.7, 90.3 | 32, 33, 30 | 1,774, 1,938, 1,575 | 0.848, 0.851, 0.855 |
+| Model calls of 1 s instead of 0.3 to 0.4 s | 1.35, 1.35, 1.23 | 88.6, 89.2, 89.5 | 28, 35, 37 | 2,053, 2,032, 1,912 | 0.839, 0.836, 0.853 |
+| Both | 1.12, 1.12, 1.01 | 89.1, 89.3, 90.7 | 31, 39, 31 | 1,959, 2,069, 1,858 | 0.800, 0.841, 0.867 |
+
+Each change saves 0.2 points in the supervisors. **Neither changes the efficiency beyond the noise**, so the earlier guess, that wakeups cost 6 to 7 points, was wrong.
+The longer blocks stay, because the decoders got half a point more in each run. The longer calls gave them nothing and took a tenth more memory. They were one line in `compute_best_batch`, and were not committed.
