@@ -4,6 +4,7 @@ import asyncio
 import heapq
 from collections import Counter
 from contextlib import closing
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -14,6 +15,7 @@ from headrace.coordinator.replay import election
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S
 from headrace.coordinator.replay.probation import Probation
 from headrace.coordinator.replay.trial import Trial
+from headrace.coordinator.runtime import call_queue
 from headrace.coordinator.runtime.run_driver import RunDriver
 from headrace.protocol.messages.outcome import OutputFiles
 from tests.support.coordinator_harness import RUN_ID, build_job_spec
@@ -105,6 +107,31 @@ def test_unreadable_file_fails_only_its_own_comparison():
     results = run_commands(list(map(build_command, ["deleted", "a", "b"])), compare_outputs)
 
     assert results == [None, {}, {}]
+
+
+def test_comparison_starts_after_a_backlog_of_messages(monkeypatch):
+    monkeypatch.setattr(call_queue, "TIME_SLICE_S", 0.0)
+    handled, handled_counts = [], []
+
+    def get_table(_):
+        return SimpleNamespace(replay_inputs=SimpleNamespace(compare_outputs=dict))
+
+    async def run_operation(*_):
+        handled_counts.append(len(handled))
+        return {}
+
+    async def run_driver():
+        inbox = call_queue.CallQueue()
+        for index in range(100):
+            inbox.add_call(partial(handled.append, index))
+        await asyncio.sleep(0)
+        with closing(RunDriver(RUN_ID, build_job_spec(), lambda _: None, None, inbox)) as driver:
+            driver._get_table, driver._run_operation = get_table, run_operation
+            await driver.compare_outputs(COMMAND)
+
+    asyncio.run(run_driver())
+
+    assert handled_counts == [100]
 
 
 def hold_first_bundles():

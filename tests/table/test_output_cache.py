@@ -1,10 +1,11 @@
 """The files of replays are read once for all workers that have computed the same rows."""
 
-from unittest.mock import Mock, call
+from unittest.mock import MagicMock, Mock, call
 
 from msgspec.structs import replace
 
 from headrace.table.delta.table_store import TableStore
+from headrace.table.replay import samples
 from headrace.table.replay.samples import OutputCache
 from tests.support.writer_driver import WriterDriver
 
@@ -57,3 +58,23 @@ def test_small_file_of_a_replay_takes_one_request(tmp_path):
 
     assert output == expected
     assert store.backend.mock_calls == [call.read(files.paths[0])]
+
+
+def test_small_file_of_a_replay_is_decoded_under_the_lock_and_requested_without(
+    tmp_path, monkeypatch
+):
+    driver = WriterDriver(str(tmp_path / "table"), tmp_path / "scratch")
+    driver.writer.add_segment(0, 0, "input", (), [{"value": 1}], is_replay=True)
+    [event] = driver.wait_for_events()
+    driver.writer.close()
+    store, calls = TableStore(str(tmp_path / "table")), MagicMock()
+    calls.read.side_effect, calls.open_file.side_effect = store.read, samples.open_file
+    store.read = calls.read
+    monkeypatch.setattr(samples, "open_file", calls.open_file)
+    monkeypatch.setattr(samples, "COMPUTE_LOCK", calls.lock)
+    files = replace(event.bundle.locate_output(0), file_digests=event.file_digests)
+
+    samples.read_output(store, "input", files)
+
+    names = [name for name, _, _ in calls.mock_calls]
+    assert names == ["read", "lock.__enter__", "open_file", "lock.__exit__"]

@@ -31,6 +31,7 @@ from headrace.table.delta.table_store import TableStore, run_concurrently
 from headrace.table.reading.data_files import build_file_schema
 from headrace.table.replay.comparison import Output, compare_outputs
 from headrace.table.replay.samples import (
+    COMPUTE_LOCK,
     MAX_CONCURRENT_READS,
     SAMPLE_COUNT,
     OutputCache,
@@ -145,10 +146,10 @@ class ReplayInputs:
         if (unlisted_positions or command.ignores_calendar) and not command.is_strict:
             for output in (*old.values(), *new.values()):
                 ignored_columns.update(_list_calendar_columns(output.rows.schema))
-        differences = compare_outputs(
-            {self._get_input_id(position): output for position, output in old.items()},
-            {self._get_input_id(position): output for position, output in new.items()},
-        )
+        old_by_id = {self._get_input_id(position): output for position, output in old.items()}
+        new_by_id = {self._get_input_id(position): output for position, output in new.items()}
+        with COMPUTE_LOCK:
+            differences = compare_outputs(old_by_id, new_by_id)
         return {
             path: redact_text(text)
             for path, text in differences.items()

@@ -28,6 +28,7 @@ from headrace.coordinator.commands import (
     SendLease,
 )
 from headrace.coordinator.logs import name_table
+from headrace.coordinator.runtime.call_queue import CallQueue
 from headrace.coordinator.runtime.comparison_cache import ComparisonCache
 from headrace.coordinator.runtime.input_store import InputStore
 from headrace.coordinator.runtime.threads import SerialThread, ThreadPool, run_on_new_thread
@@ -102,7 +103,9 @@ class RunDriver:
         spec: JobSpec,
         handle_event: Callable[[events.Event], None],
         input_store: InputStore | None = None,
+        inbox: CallQueue | None = None,
     ) -> None:
+        self._inbox = inbox
         self._input_store = input_store
         self._job_id = job_id
         self._spec = spec
@@ -292,7 +295,7 @@ class RunDriver:
             pool.close()
 
     async def _compare_files(self, command: CompareOutputs) -> events.Differences | None:
-        """Each waits for the event loop, which threads that never pause would starve of the GIL."""
+        """Each follows a backlog of messages, whose handling its thread would slow down."""
         if self._stop.is_set():
             return None
         pool = self._comparison_pool or ThreadPool("headrace-replay", _MAX_COMPARISON_COUNT)
@@ -300,6 +303,8 @@ class RunDriver:
         inputs = self._get_table(index).replay_inputs
         compare = partial(inputs.compare_outputs, command)
         async with self._comparison_slots:
+            if self._inbox and self._inbox.is_behind:
+                await self._inbox.wait_for_calls()
             if (differences := await self._run_operation(pool, compare, index)) is not None:
                 return differences
             await self._run_on_table(index, partial(inputs.relocate_outputs, command))

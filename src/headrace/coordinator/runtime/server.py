@@ -293,7 +293,7 @@ class CoordinatorServer:
             case commands.OpenRun(job_id, spec, admission, is_recovered):
                 driver_class = MaintenanceDriver if spec.maintenance else RunDriver
                 store = self._input_stores.get(job_id)
-                driver = driver_class(job_id, spec, self._handle_run_event, store)
+                driver = driver_class(job_id, spec, self._handle_run_event, store, self._inbox)
                 self._drivers[job_id] = driver
                 self._connections.add_job(job_id, spec)
                 self._start_task(driver.open_run(admission, is_recovered=is_recovered))

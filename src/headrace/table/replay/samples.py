@@ -2,6 +2,7 @@
 
 import io
 import math
+import threading
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -43,6 +44,9 @@ _MAX_CATEGORY_COUNT, _MAX_RARE_COUNT = 16, 4
 _MAX_COMPARED_BYTES = 4 * MIB
 _MAX_DOWNLOAD_BYTES = MIB
 MAX_CONCURRENT_READS = 4
+# Held to decode or compare rows, never for a request. Each thread that waits for the GIL instead
+# would preempt the coordinator's event loop once per switch interval.
+COMPUTE_LOCK = threading.Lock()
 
 
 class _StoredOutput(NamedTuple):
@@ -153,11 +157,24 @@ class ReplaySample:
 
 def read_output(store: TableStore, input_id: str, files: OutputFiles) -> Output:
     """Open each file once. A remote one of the size of a check's rows takes one request."""
+    if (
+        len(files.file_digests) == len(files.paths) == 1
+        and 0 < files.size_bytes <= _MAX_DOWNLOAD_BYTES
+    ):
+        opener = partial(io.BytesIO, store.read(files.paths[0]))
+        with COMPUTE_LOCK:
+            return _decode_output(store, input_id, files, [(files.paths[0], opener)])
+    return _decode_output(store, input_id, files, open_ahead(store, files.paths))
+
+
+def _decode_output(
+    store: TableStore, input_id: str, files: OutputFiles, openers: Iterable[tuple[str, Opener]]
+) -> Output:
     id_array, row_count, size_bytes = pa.array([input_id]), 0, 0
     tables: list[pa.Table] = []
     read_count = 0
     is_replay = bool(files.file_digests)  # Its files have no rows of other inputs.
-    for path, opener in _list_openers(store, files):
+    for path, opener in openers:
         with open_file(store, path, opener=opener) as file:
             if is_replay:
                 row_count += file.metadata.num_rows
@@ -176,15 +193,6 @@ def read_output(store: TableStore, input_id: str, files: OutputFiles) -> Output:
                 if size_bytes > _MAX_COMPARED_BYTES or read_count == row_count:
                     break
     return Output(row_count, pa.concat_tables(tables)) if tables else Output(0, pa.table({}))
-
-
-def _list_openers(store: TableStore, files: OutputFiles) -> Iterable[tuple[str, Opener]]:
-    if (
-        len(files.file_digests) == len(files.paths) == 1
-        and 0 < files.size_bytes <= _MAX_DOWNLOAD_BYTES
-    ):
-        return [(files.paths[0], lambda: io.BytesIO(store.read(files.paths[0])))]
-    return open_ahead(store, files.paths)
 
 
 def _iterate_all_rows(file: DataFileReader, schema: str) -> Iterator[pa.Table]:
