@@ -38,13 +38,16 @@ class PartDriver:
         self.writer = self.driver.writer
         self.writer.parts.scope = SetPartScope(list(observations), may_store)
         self.events = []
+        self.sidecars = None
 
     def add_rows(self, index, records, subpath=()):
         self.writer.add_segment(1, 0, "input", (4 * index, *subpath), records)
 
     def add_marker(self, index, *, is_stored=False, stop=None):
         marker = PartMarker(DIGEST, index, stop or index + 1, None if is_stored else 2 * index)
-        self.writer.add_segment(1, 0, "input", (4 * index + 2,), [], marker=marker)
+        self.writer.add_segment(
+            1, 0, "input", (4 * index + 2,), [], marker=marker, sidecars=self.sidecars
+        )
 
     def add_part(self, index, records):
         self.add_rows(index, records)
@@ -105,6 +108,37 @@ def test_failed_attempt_stores_its_whole_parts_before_they_are_due(factory, monk
 
     parts = [driver.wait_for_event(PartStored).part for _ in range(2)]
     assert sorted((part.start, part.stop) for part in parts) == [(0, 2), (3, 4)]
+
+
+@pytest.mark.parametrize(
+    ("stored_versions", "current_versions", "expected_starts"),
+    [
+        (["old", "old"], ["old"], []),
+        (["old", "old"], [], []),
+        (["old", "old"], ["new"], [0, 1]),
+        (["old", "new"], ["new"], [0]),
+        (["old", "new"], [], [0, 1]),
+        (["old", "old"], ["old", "new"], [0, 1]),
+    ],
+)
+def test_parts_are_used_only_with_one_version_of_each_sidecar(
+    factory, stored_versions, current_versions, expected_starts
+):
+    for index, version in enumerate(stored_versions):
+        earlier = PartDriver(factory)
+        earlier.sidecars = frozenset([("labels", version), (f"page{index}", version)])
+        earlier.add_part(index, build_rows(index))
+        earlier.wait_for_event(PartStored)
+        earlier.writer.discard_attempts([1])
+
+    retry = PartDriver(factory)
+    retry.sidecars = frozenset(("labels", version) for version in current_versions)
+    retry.add_stored_part(0)
+    retry.add_stored_part(1)
+    event = retry.finish_attempt(2)
+
+    rejected_parts = event.result.parts if isinstance(event, PartsRejected) else ()
+    assert [part.start for part in rejected_parts] == expected_starts
 
 
 def list_ranges(factory):

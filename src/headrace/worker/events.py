@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 from headrace.memory.tree import AllocationKind
 from headrace.protocol.messages.control import RunUpdate
 from headrace.protocol.messages.executor import ExecutorMessage
+from headrace.protocol.messages.parts import Sidecars
 from headrace.protocol.messages.peer import PeerMessage
 from headrace.protocol.status_cell import ExecutorStatus
 
@@ -142,6 +143,14 @@ class LeaseOverdue:
 
 
 @dataclass(slots=True)
+class SidecarsRead:
+    """It precedes the output of the calls that have read them."""
+
+    attempt_ids: list[int]
+    sidecars: Sidecars
+
+
+@dataclass(slots=True)
 class ConstructionRequested:
     """The other workers need to know which files the constructor of a stage reads on this one."""
 
@@ -171,6 +180,7 @@ Event = (
     | CoordinatorReconnected
     | LeaseOverdue
     | ConstructionRequested
+    | SidecarsRead
     | DrainRequested
     | RunUpdate
 )

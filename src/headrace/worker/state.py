@@ -196,6 +196,8 @@ class WorkerState:
                 self._context.call_shares.record_overdue_lease(event.overdue_s, self._context.now_s)
             case events.CoordinatorReconnected():
                 self._register_again()
+            case events.SidecarsRead():
+                self._flow.add_sidecars(event.attempt_ids, event.sidecars)
             case events.ConstructionRequested():
                 self._supervision.start_first_executor(event.stage_index)
             case events.DrainRequested():

@@ -168,18 +168,18 @@ class WriteRunner:
             own_segments = [s for s in task.segments if s.attempt_id not in task.canary_ids]
             for segment in task.segments:
                 if segment.attempt_id in task.canary_ids:
-                    self._write_segment(segment, is_replay=True)
+                    self._write_segment(segment, task, is_replay=True)
         if len(self._writers) > 1:  # A group of single rows must be for one table.
             own_segments = sorted(own_segments, key=attrgetter("table_mask"))
         for segments in _group_single_rows(own_segments):
             if len(segments) < _MIN_STRIDED_ROWS or not self._write_single_rows(segments):
                 for segment in segments:
-                    self._write_segment(segment)
+                    self._write_segment(segment, task)
         context.status.set_idle()
         context.retain_abandoned()
         context.finish_task(task)
 
-    def _write_segment(self, segment: Segment, *, is_replay: bool = False) -> None:
+    def _write_segment(self, segment: Segment, task: RunTask, *, is_replay: bool = False) -> None:
         try:
             records = list(self._context.read_records(segment))
         except ProtocolError as error:
@@ -193,6 +193,7 @@ class WriteRunner:
                 records,
                 is_replay=is_replay,
                 marker=segment.marker,
+                sidecars=task.sidecars.get(segment.attempt_id) if task.sidecars else None,
             )
 
     def _write_single_rows(self, segments: list[Segment]) -> bool:

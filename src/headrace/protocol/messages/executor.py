@@ -9,7 +9,7 @@ from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.messages.job import StageSpec, TableTarget
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle
-from headrace.protocol.messages.parts import PartId, RejectedParts, SplitOptions
+from headrace.protocol.messages.parts import PartId, RejectedParts, Sidecars, SplitOptions
 from headrace.protocol.messages.rewrite import RewriteOutcome, RewriteTask
 from headrace.protocol.messages.scan import ScanOutcome, ScanTask
 from headrace.protocol.messages.segment import Segment
@@ -93,6 +93,8 @@ class RunTask(_Message):
     table_mask: int = 0
     # An input that runs on the worker has started again for lack of memory.
     is_memory_short: bool = False
+    # For the writer, by attempt id: each `Attempt.sidecars` that is not empty.
+    sidecars: dict[int, Sidecars] | None = None
 
 
 class GrantBlock(_Message):

@@ -12,6 +12,10 @@ INITIAL_PART_ROWS = 128
 UnitShares = tuple[tuple[float, float], ...]
 
 
+# The files that an attempt has read and that no table may record: digests of a path and a content.
+Sidecars = frozenset[tuple[str, str]]
+
+
 class PartId(Struct, frozen=True, order=True, array_like=True, gc=False):
     """The output of the units from `start` to `stop` of one input in one job."""
 

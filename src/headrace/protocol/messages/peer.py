@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from headrace.protocol.messages.control import AttemptOptions, AttemptRole, Peer
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.outcome import OutputFiles
-from headrace.protocol.messages.parts import RejectedParts, SplitOptions
+from headrace.protocol.messages.parts import RejectedParts, Sidecars, SplitOptions
 from headrace.protocol.messages.segment import Segment
 
 _Count = Annotated[int, Meta(ge=0)]
@@ -93,6 +93,8 @@ class Transfer(_Message):
     producer_ids: dict[int, frozenset[int]] = {}
     # The `Attempt.source_row` of those that are new on the link, unless they are only written.
     source_rows: dict[int, bytes] = {}
+    # For the attempts that have any.
+    sidecars: dict[int, Sidecars] = {}
 
 
 class Pause(Struct, array_like=True):

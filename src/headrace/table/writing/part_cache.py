@@ -11,6 +11,7 @@ import shutil
 import threading
 import time
 import uuid
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import Future, wait
 from contextlib import closing, suppress
@@ -21,7 +22,7 @@ from pathlib import Path
 from headrace.batch.sequence import SegmentPath, extend_path
 from headrace.errors import StorageError
 from headrace.protocol.messages.executor import PartsRejected, PartStored, SetPartScope
-from headrace.protocol.messages.parts import PartId, PartMarker, RejectedParts
+from headrace.protocol.messages.parts import PartId, PartMarker, RejectedParts, Sidecars
 from headrace.storage.failures import (
     ObjectNotFoundError,
     build_access_error,
@@ -86,6 +87,7 @@ class _SplitAttempt:
     uploads: list[Future[None]] = field(default_factory=list)
     # It has all its segments, and waits for `downloads`.
     is_whole: bool = False
+    sidecars: Sidecars = frozenset()
 
 
 class PartCache:
@@ -134,6 +136,11 @@ class PartCache:
         result.add_done_callback(lambda _: self._events.wake_consumer())
         state.downloads.append(_Download(path, part, file_path, result))
         state.is_long = True
+
+    def set_sidecars(self, attempt_id: int, sidecars: Sidecars) -> None:
+        """Take all files that the attempt has read for the segments so far."""
+        if state := self._attempts.get(attempt_id):
+            state.sidecars = sidecars
 
     def get_timeout_s(self) -> float | None:
         """Return how soon `advance` must be called if nothing else happens."""
@@ -200,7 +207,7 @@ class PartCache:
         return bool(state.markers) and state.examined_counts != _count_progress(state, assembly)
 
     def _find_unusable_parts(self, state: _SplitAttempt) -> RejectedParts | None:
-        """Return the parts that are unreadable, or rest on files that the job has not accepted.
+        """Return the parts that are unreadable, or rest on other files than this attempt.
 
         A new coordinator accepts files only as stages read them, so that waits for `is_whole`.
         """
@@ -211,12 +218,15 @@ class PartCache:
         if errors or not state.is_whole:
             return RejectedParts(tuple(errors), may_be_intact=True) if errors else None
         accepted = {item.key: item for item in self.scope.observations}
+        files = {download.part: download.result.result() for download in state.downloads}
+        outdated = _select_outdated_sidecars(state.sidecars, [f.sidecars for f in files.values()])
         parts = tuple(
-            download.part
-            for download in state.downloads
-            if not all(
+            part
+            for part, file in files.items()
+            if file.sidecars & outdated
+            or not all(
                 item.key in accepted and accepted[item.key].agrees_with(item)
-                for item in download.result.result().observations
+                for item in file.observations
             )
         )
         return RejectedParts(parts) if parts else None
@@ -253,7 +263,9 @@ class PartCache:
         start_path = extend_path(marker_paths[0][:-1], markers[0].first_child_index or 0, False)
         chunks = assembly.read_chunks(start_path, marker_paths[-1])
         try:
-            footer_bytes = write_part_file(file_path, path, chunks, self.scope.observations)
+            footer_bytes = write_part_file(
+                file_path, path, chunks, self.scope.observations, state.sidecars
+            )
             self._reserve_space(file_path, file_path.stat().st_size)
         except (ColumnTypeError, OSError) as error:
             self._delete_file(file_path)
@@ -326,6 +338,15 @@ def _identify_part(attempt: Attempt, markers: list[PartMarker]) -> PartId:
     input_key = compute_input_key(attempt.input_id)
     first, last = markers[0], markers[-1]
     return PartId(attempt.position, input_key, first.digest, first.start, last.stop)
+
+
+def _select_outdated_sidecars(current: Sidecars, stored: list[Sidecars]) -> Sidecars:
+    """Return the versions of the files that have several, except an attempt's only one."""
+    sidecars = current.union(*stored)
+    counts = Counter(file_id for file_id, _ in sidecars)
+    current_counts = Counter(file_id for file_id, _ in current)
+    conflicts = frozenset(item for item in sidecars if counts[item[0]] > 1)
+    return conflicts - {item for item in current if current_counts[item[0]] == 1}
 
 
 def _count_progress(state: _SplitAttempt, assembly: Assembly) -> tuple[int, int]:

@@ -16,6 +16,7 @@ import msgspec
 import pyarrow as pa
 
 from headrace.protocol.messages.observation import Observation
+from headrace.protocol.messages.parts import Sidecars
 from headrace.table.schema.table_schema import Schema, decode_schema, encode_schema, extend_schema
 from headrace.table.writing.chunks import Chunk, ParsedChunk
 from headrace.table.writing.conversion import build_arrow_type
@@ -45,6 +46,7 @@ class _Footer(msgspec.Struct):
     name: str
     observations: list[Observation]
     chunks: list[_ChunkEntry]
+    sidecars: Sidecars = frozenset()
 
 
 class _Stream(NamedTuple):
@@ -94,10 +96,15 @@ class PartFile(NamedTuple):
     chunks: list[StoredChunk]
     # The files and libraries from which its rows may have been computed.
     observations: list[Observation]
+    sidecars: Sidecars
 
 
 def write_part_file(
-    file_path: Path, name: str, chunks: Iterable[Chunk], observations: list[Observation]
+    file_path: Path,
+    name: str,
+    chunks: Iterable[Chunk],
+    observations: list[Observation],
+    sidecars: Sidecars,
 ) -> int:
     """Write all but the trailer, and return the footer's size. Raises ColumnTypeError, OSError."""
     entries = []
@@ -113,7 +120,8 @@ def write_part_file(
                 _ChunkEntry(offset, stream_bytes, chunk.row_count, chunk.size_bytes, schema)
             )
             del chunk, parsed, batch  # Free these rows before the next ones are read.
-        footer = zlib.compress(msgspec.msgpack.encode(_Footer(name, observations, entries)), 1)
+        data = msgspec.msgpack.encode(_Footer(name, observations, entries, sidecars))
+        footer = zlib.compress(data, 1)
         sink.write(footer)
     return len(footer)
 
@@ -151,7 +159,7 @@ def read_part_file(file_path: Path, name: str) -> PartFile:
         )
         for entry in footer.chunks
     ]
-    return PartFile(chunks, footer.observations)
+    return PartFile(chunks, footer.observations, footer.sidecars)
 
 
 _decode_schema = lru_cache(maxsize=16)(decode_schema)

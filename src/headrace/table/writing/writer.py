@@ -16,7 +16,7 @@ from headrace.batch.sequence import SegmentPath
 from headrace.pandas_blocker import PandasBlocker
 from headrace.protocol.messages.executor import BundleReplaced, RewriteDone
 from headrace.protocol.messages.outcome import Bundle
-from headrace.protocol.messages.parts import PartMarker
+from headrace.protocol.messages.parts import PartMarker, Sidecars
 from headrace.protocol.messages.rewrite import RewriteTask
 from headrace.storage.threads import SmallStackPool
 from headrace.storage.uri import is_object_store
@@ -144,6 +144,7 @@ class BundleWriter:
         *,
         is_replay: bool = False,
         marker: PartMarker | None = None,
+        sidecars: Sidecars | None = None,
     ) -> None:
         """Take ownership of a segment's `records`. Blocks while too many files await the store.
 
@@ -160,6 +161,8 @@ class BundleWriter:
             return
         if marker is not None:
             self.parts.add_marker(attempt, path, marker)
+        if sidecars:
+            self.parts.set_sidecars(attempt_id, sidecars)
         with self._open_bundler(attempt) as bundler:
             if not path and len(chunks) == 1:
                 bundler.add_small_attempts([attempt], chunks[0])

@@ -124,6 +124,7 @@ class Sender:
                 transfer.table_masks[attempt.attempt_id] = attempt.table_mask
             if attempt.split_options and not segment.path:
                 transfer.split_options[attempt.attempt_id] = attempt.split_options
+        transfer.sidecars = self._flow.collect_sidecars(segments)
         transfer_id = context.generate_id()
         self._flow.outgoing_transfers[transfer_id] = segments
         link.last_transfer_s = context.now_s
@@ -302,6 +303,8 @@ class Receiver:
                 attempt.split_options = split_options
             self._links.attach_attempt(link, attempt)
             link.last_transfer_s = self._context.now_s
+        for attempt_id, sidecars in transfer.sidecars.items():
+            self._flow.add_sidecars([attempt_id], sidecars)
         self._flow.queues[credit.request.stage_index].remote_fill.add(len(segments))
         self._flow.fill_block(credit.offset, credit.request.stage_index, segments)
         self._links.finish_credit(link, transfer.credit_id)

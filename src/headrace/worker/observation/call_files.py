@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from headrace.protocol.messages.observation import MISSING_VALUE, Observation, ObservationKey
-from headrace.units import GIB
+from headrace.units import GIB, MIB
 from headrace.worker.observation.executor_waits import ExecutorWaits
 from headrace.worker.observation.file_reader import EMPTY_DIGEST, Stamp
 from headrace.worker.observation.input_names import NamedFiles, RunningInput, find_naming_inputs
@@ -26,6 +26,8 @@ V = TypeVar("V")
 # A larger file that a source row names is hashed only once a second input reads it.
 _MAX_ROW_FILE_BYTES = 4 * GIB
 _MAX_RECENT_FILE_COUNT = 4096
+# A larger sidecar, such as a recording, is identified by its size and time.
+_MAX_HASHED_SIDECAR_BYTES = 16 * MIB
 
 _OwnState = Literal["written", "read", "rewritten"]
 # What a call has done with a file whose role shows only after that call.
@@ -112,7 +114,11 @@ class CallFiles:
             self._own_files[observation.key] = "read"
         if observation.readers and not observation.is_unnamed:
             self._add_first_file(observation)
-        if not self._run.can_record(observation):
+        can_record = self._run.can_record(observation)
+        # Another attempt may find no room in the table for a file that this one records.
+        if self._run.has_parts and not (can_record and observation.is_unnamed):
+            await self._report_sidecar(file, observation, inputs)
+        if not can_record:
             observation = self._run.narrow_readers(observation)
             if observation.readers or not self._run.can_record(observation):
                 return
@@ -189,6 +195,24 @@ class CallFiles:
             position=readers[0].position if is_named and len(readers) == 1 else None,
             is_in_row=not known and any(os.fsencode(file.path) in item.row for item in readers),
         )
+
+    async def _report_sidecar(
+        self, file: OpenedFile, observation: Observation, inputs: list[RunningInput]
+    ) -> None:
+        """Report the version of a file for its inputs, unless the job's stages have written it."""
+        attempt_ids = [i.attempt_id for i in inputs if i.checksum in (observation.readers or ())]
+        value: str | None = MISSING_VALUE
+        if stamp := await self._files.read_stamp(file.path):
+            if self._run.is_written_in_run(stamp) and (
+                self._run.written_files.may_have_missed_write(stamp, attempt_ids)
+                or await self._run.is_scratch_file(file.path, observation, stamp, None)
+            ):
+                return
+            value = f"{stamp.size_bytes} {stamp.modified_ns}"
+            if stamp.size_bytes <= _MAX_HASHED_SIDECAR_BYTES:
+                value = await self._waits.read_digest(file.path, stamp)
+        sidecar = observation.identifier, value or MISSING_VALUE
+        self._run.report_sidecars(attempt_ids, frozenset([sidecar]))
 
     def _has_appeared(self, observation: Observation, stamp: Stamp) -> bool:
         """Return whether an input reads a new file that only it has looked for, as after a poll."""

@@ -26,6 +26,7 @@ from headrace.protocol.messages.observation import (
     ObservationKey,
     get_file_quota,
 )
+from headrace.protocol.messages.parts import Sidecars
 from headrace.worker.observation.file_reader import FileReader, Stamp
 from headrace.worker.observation.libraries import find_library
 from headrace.worker.observation.written_files import (
@@ -74,6 +75,7 @@ class RunObserver:
     Args:
         construct_stage: Starts an executor of the stage with that index, if it fits at once.
         start_task: Runs a coroutine until it ends or the run stops.
+        report_sidecars: Takes attempt ids, and files on which the parts of those attempts depend.
         is_gated: Whether this worker also sees the opens of native code and subprocesses.
         job_paths: The directories of the job's requirements.
     """
@@ -84,6 +86,7 @@ class RunObserver:
         send_message: Callable[[ReportObservations], None],
         construct_stage: Callable[[int], None],
         start_task: Callable[[Coroutine[Any, Any, None]], object],
+        report_sidecars: Callable[[list[int], Sidecars], None],
         *,
         is_gated: bool,
         job_paths: Sequence[str] = (),
@@ -93,6 +96,8 @@ class RunObserver:
         self.is_gated = is_gated
         self.files = FileReader()
         self.written_files = WrittenFiles(is_gated=is_gated)
+        self.has_parts = any(stage.is_splittable for stage in run.stages)
+        self.report_sidecars = report_sidecars
         self._send_message = send_message
         self._construct_stage = construct_stage
         self._start_task = start_task

@@ -40,6 +40,7 @@ _INTERVAL_PER_TREE_S = 0.0005
 _DEFERRABLE_EVENTS = (
     events.ExecutorMessageReceived,
     events.PeerMessageReceived,
+    events.SidecarsRead,
     events.TransferFinished,
 )
 
@@ -84,6 +85,7 @@ class RunHost:
             resources.send_to_coordinator,
             lambda index: self.post_event(events.ConstructionRequested(index)),
             start_task,
+            lambda *fields: self.post_event(events.SidecarsRead(*fields)),
             is_gated=resources.fork_server.is_gated,
             job_paths=job_paths,
         )

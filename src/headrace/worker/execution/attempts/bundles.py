@@ -25,7 +25,6 @@ from headrace.protocol.messages.executor import (
     RewriteBundle,
     SupervisorMessage,
 )
-from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import Segment
@@ -346,8 +345,7 @@ class BundleTracker:
                 a for a in attempts if a.attempt_id in self.volatile_ids
             )
             self._remove_attempts(attempt_ids)
-            has_failed = isinstance(result, Failure) and result.kind != "oversized"
-            self._send_to_writer(DiscardAttempts(attempt_ids, stores_parts=has_failed))
+            self._send_to_writer(DiscardAttempts(attempt_ids))
 
     def _remove_attempts(self, attempt_ids: list[int], table_mask: int = ALL_TABLES) -> None:
         """Record that the writer no longer holds the rows of `attempt_ids` for `table_mask`."""

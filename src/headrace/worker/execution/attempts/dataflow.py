@@ -13,7 +13,7 @@ from headrace.protocol.messages.control import (
     REPLAY_ROLES,
     Peer,
 )
-from headrace.protocol.messages.parts import SplitOptions
+from headrace.protocol.messages.parts import Sidecars, SplitOptions
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import NO_BLOCK, Segment
 from headrace.protocol.stage_tree import ALL_TABLES
@@ -101,6 +101,8 @@ class Dataflow:
         self.unsplit_positions: set[int] = set()
         # Those whose stored parts it ignores, because two attempts have failed to read some.
         self.uncached_positions: set[int] = set()
+        # Whether any attempt has had `sidecars`.
+        self.has_sidecars = False
         # The attempts whose role is not "ordinary", and for "recovered" only until they have rows.
         self.expedited_ids: set[int] = set()
         # Each `AttemptOptions.renewal_id` that has named this worker, and whether one is new.
@@ -185,6 +187,16 @@ class Dataflow:
                 self.release_segments(queue.remove_attempts(unfinished_ids))
         for listener in self.settle_listeners:
             listener(settled, result)
+
+    def add_sidecars(self, attempt_ids: Iterable[int], sidecars: Sidecars) -> None:
+        self.has_sidecars = True
+        for attempt in filter(None, map(self.attempts.get, attempt_ids)):
+            attempt.add_sidecars(sidecars)
+
+    def collect_sidecars(self, segments: list[Segment]) -> dict[int, Sidecars]:
+        """Return those of the attempts of `segments`, by attempt id."""
+        attempts = (self.attempts[s.attempt_id] for s in segments) if self.has_sidecars else ()
+        return {attempt.attempt_id: attempt.sidecars for attempt in attempts if attempt.sidecars}
 
     def retry_with_smaller_windows(self, attempt_id: int) -> InputLimits:
         """Windows are rarely all full, so their shares of the arena add up to more than it has."""

@@ -41,6 +41,7 @@ class WritePool(Pool):
                 if is_occupied and self._is_exclusive(writer):
                     break
                 task = self._take_task(writer, MAX_BATCH_ROWS)
+                task.sidecars = self.flow.collect_sidecars(task.segments) or None
                 self.prepare_writer(writer.executor_id, task.segments)
                 self._send_task(writer, task, MAX_BATCH_ROWS)
                 self.dispatch_listener(task.segments)
