@@ -12,6 +12,16 @@
 The first cause was found in the simulator, with the test's pipeline and random pauses: at least 8 of 100 seeds had no fault after 100 s, and the median was 35 s. On real processes with random pauses, one of 32 runs took 46 s.
 The first guess, backpressure, was right only in effect. Large batches on the helper, and links that close after a second, were wrong guesses.
 
+One run each of `benchmarks.archive --workers 2 --minutes-per-core 6 --mean-minutes 8 --stored-gb 1 --seed 1` on shared cores, so without times. It has 2,880 rows and four checks.
+Other changes lie between the two rows, so each has its own run with the comparison switched off.
+
+| | Bytes read per byte stored | Without the comparison | Repeated rows of the first model | Without |
+|---|---|---|---|---|
+| Before | 1.25 | 1.02 | 291 | 94 |
+| After | 1.18 | 1.07 | 153 | 101 |
+
+So a check read about 36 MB, and now 16 MB. That no longer depends on the worker's cores.
+
 **What failed.** Running a check's input unsplit. A decoder whose parts differ from its one pass then differed from its own table, and refused an unchanged pipeline.
 
 **Limits.** A check still waits for a free core: for one part, or for a whole input that is not split. Each table of a job checks each worker by itself, so branches do not share that decode.
