@@ -43,9 +43,9 @@ In that one, the final commit returned about 25 s after its log entry was visibl
 | No healthy worker dropped | **Met in one run of two.** The [cause of the other](bugs/starved-event-loop.md) has a fix, which has run only with one loss |
 | 48 workers, three losses: 90% of the rate | **Met:** 97%, measured from 25 s after the last loss, in one run on a shared machine |
 | A later job admits 1,000 workers in 15 s | **Met** if the checks write equal files (11 s). **Missed** if all differ (18 s): the coordinator decodes and compares each in about 3.5 ms, under the GIL. [Tried remedies](bugs/checks-of-a-fleet.md). A digest without the volatile columns, or a process for comparisons, was not built |
-| Workers that live for 3.7 inputs | Not measured |
+| Workers that live for 3.7 inputs | **Met** by [the earlier fix](worker-check.md): the independent test's job finishes |
 | 700,000 `OSError`s under 1 GB | **Met:** 0.68 GB |
-| 40 million inputs with 5% invalid under 2 GB | Not measured |
+| 40 million inputs with 5% invalid under 2 GB | **Met:** 1.19 GB, with `OSError`s and 6 workers on a shared machine. Every row and entry was verified. The valid inputs took under 740 s, and the job 1,195 s |
 
 The targets for manifests and for long media do not concern the coordinator's loop, and were not measured here.
 
@@ -65,6 +65,9 @@ A valid input that runs alone costs less than that, so we kept the rule. It has 
 
 ## Leads that remain
 
+- **Replacements can starve behind the comparisons of dead workers.** With the last fix, 3,000 light workers with `--noise` and two tables lost a third five times, 30 s apart, on 8 shared cores at a load average of 100.
+  Exactly 5,000 were lost, the first host stayed 100% busy, the status took at most 3.7 s, and no outcome was wrong. But the coordinator made about 30 comparisons per second, in order, while 67 arrived, and no surviving
+  replacement was admitted within 170 s. We did not run that case before the fix. The remedy is to cancel the comparisons of a worker that leaves, which needs a command; we had no time to build and test it.
 - The status reported a partition 2 to 13 times per run on 3,024 workers. Some reports named a worker that had just been killed, whose last heartbeat was probably still queued. Others came without a kill, on machines that were starting 112 workers' processes.
   No worker was excluded for them.
 - In the run in which workers reconnected, one worker had 1,356 connections and 85% of its budget; in the other run the most was 163. We did not find which pairing caused that.

@@ -11,11 +11,11 @@ reconnected. No row was wrong. Between those runs we had raised the concurrent c
 | Status requests queued behind the workers' messages | They precede a backlog. The 99th percentile fell from 10.4 to 5.8 s, together with the previous fix |
 | Other threads used over half of the process's time. Each thread that waits for the GIL preempts its holder once per switch interval, which is 0.2 ms. We inferred this from the threads' CPU times | One comparison decodes at a time, and none starts while messages have a backlog |
 
-The last fix has had one run with one loss, in which no worker reconnected and the status took at most 3.9 s. **The five losses were not repeated with it.** The coordinator is still saturated
+The last fix has had one run with one loss, in which no worker reconnected and the status took at most 3.9 s. **The five losses were repeated with it only on light workers**, of which none reconnected. The coordinator is still saturated
 during such a loss, by heartbeats, pairing, lease reads and the commit's request for each file, of which none exceeds 10% of the profile.
 
 **What failed.** Without any limit from the event loop, 16 threads let it handle only 50 to 300 heartbeats per second of 1,500 on a loaded machine, and the status took 22 s.
 
-**Cost.** Joining workers wait while the coordinator is behind.
+**Cost.** Joining workers wait while the coordinator is behind, [possibly for as long as losses continue](../three-thousand-real-workers.md#leads-that-remain).
 
 **Tests.** `test_busy_coordinator.py`, `test_repeated_mass_loss.py` and `test_many_checks.py` in `tests/coordinator`, and `tests/table/test_output_cache.py`.
