@@ -21,3 +21,6 @@ URIs of recent entries: six of 60 MiB raised its peak from 2.3 to 2.7 GiB.
 If three copies do not fit beside the idle stages, those are evicted first.
 
 **Test.** `tests/budget/test_large_manifest_rows.py`, `tests/coordinator/test_lease_size.py`.
+
+**A crash that this fix caused.** Found by an independent test of the change, in 4 of 4 runs. The unread inputs of a lease return as a message of its worker. If that worker had died during the read, the state machine closed its connection, which no longer existed, and the coordinator exited with `KeyError`.
+Closing a closed connection now does nothing, as sending to one does. The last test of `test_lease_size.py` shows it.

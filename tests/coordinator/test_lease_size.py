@@ -1,6 +1,7 @@
 """The measured size of a lease, which limits the following ones."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -10,6 +11,7 @@ from pyroaring import BitMap
 import headrace as hr
 from headrace.coordinator.commands import SendLease
 from headrace.coordinator.events import MessageReceived
+from headrace.coordinator.runtime.connections import ConnectionTable
 from headrace.coordinator.runtime.run_driver import RunDriver, split_records
 from headrace.coordinator.runtime.run_storage import MAX_LEASE_BYTES
 from headrace.protocol.messages.admission import Admission
@@ -58,3 +60,15 @@ def test_lease_of_large_rows_is_sent_in_part_and_the_rest_returned(
     assert [(event.connection_id, event.message) for event in returns] == (
         [] if is_complete else [(7, ReturnInputs("run", positions - sent))]
     )
+
+
+def test_connection_that_has_closed_while_its_lease_was_read_may_be_closed_again():
+    """The state machine closes the connection of returned inputs whose worker it has removed."""
+    table, connections = ConnectionTable(Mock(), Mock()), [Mock(), Mock()]
+    closed_id, open_id = (table.identify_connection(item, None) for item in connections)
+    table.remove_connection(connections[0])
+
+    table.close_connection(closed_id)
+    table.close_connection(open_id)
+
+    assert [item.close.call_count for item in connections] == [0, 1]

@@ -75,7 +75,8 @@ class ConnectionTable:
         return connection_id
 
     def close_connection(self, connection_id: int) -> None:
-        self._endpoints[connection_id].connection.close()
+        if endpoint := self._endpoints.get(connection_id):
+            endpoint.connection.close()
 
     def close_all(self) -> None:
         for connection in self._ids:
