@@ -1,10 +1,12 @@
 """A remote recording without a copy on the worker is read twice, in any number of parts."""
 
+import io
 import pickle
 import random
 import re
 from functools import partial
 
+import av
 import numpy as np
 import pytest
 
@@ -17,7 +19,7 @@ from tests.media.test_damage_in_parts import change_bytes, list_labels
 from tests.media.test_local_damage import CONTAINERS, encode_motion
 from tests.media.test_long_videos import encode_recording
 from tests.media.test_sampling import silence_av1_encoder  # noqa: F401
-from tests.support.media_files import build_noise, encode_video
+from tests.support.media_files import build_noise, encode_video, open_output
 from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
 FRAGMENT_FLAGS = [
@@ -108,6 +110,28 @@ def test_later_fragment_with_a_negative_offset_gives_the_times_of_a_full_decode(
     rows = decode_parts(decoder, row, build_parts(decoder, row, lambda cuts: cuts[::10]))
 
     np.testing.assert_equal(rows, list(decoder({"data": bytes(data)})))
+
+
+def encode_with_late_track(flags):
+    """The audio starts at time 0, but is in the last fragment. B-frames delay the video."""
+    data = encode_recording(parameters="", frame_count=600, audio_s=1)
+    file, options = io.BytesIO(), {"movflags": flags, "max_interleave_delta": "1"}
+    with av.open(io.BytesIO(data)) as source, open_output(file, "mp4", options) as container:
+        streams = list(map(container.add_stream_from_template, source.streams))
+        packets = [packet for packet in source.demux() if packet.size]
+        for packet in sorted(packets, key=lambda packet: packet.stream.type == "audio"):
+            packet.stream = streams[packet.stream_index]
+            container.mux(packet)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("flags", ["frag_keyframe+empty_moov", "frag_keyframe+cmaf"])
+def test_first_track_in_a_later_fragment_gives_the_times_of_a_full_decode(flags):
+    data, decoder = encode_with_late_track(flags), VideoDecoder(fps=2)
+
+    rows = list(decoder({"data": open_version(StoredObject(data))}))
+
+    np.testing.assert_equal(rows, list(decoder({"data": data})))
 
 
 def change_box(data, generator):

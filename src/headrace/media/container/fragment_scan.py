@@ -14,6 +14,7 @@ from typing import BinaryIO
 
 import av
 import av.logging
+from av.stream import Disposition
 
 from headrace.errors import MediaError
 from headrace.media.container.files import open_ranges
@@ -62,7 +63,7 @@ def scan_fragments(
             source = stack.enter_context(
                 open_measured_stream(view, "video", damage, excess_bytes, is_sequential=True)
             )
-            if source is None or None in (s.start_time for s in source.list_program_streams()):
+            if source is None or not _has_indexed_all_tracks(source):
                 raise FragmentOrderError("a track has no packet in the first fragments")
             check_stream(source)
             # An error that would have failed the open must not pass for the cut of a recording.
@@ -78,6 +79,14 @@ def scan_fragments(
         if table and not _has_first_timestamp(source, int(table.pts[0])):
             raise FragmentOrderError("a later fragment has shifted all timestamps")
         yield source, table
+
+
+def _has_indexed_all_tracks(source: OpenStream) -> bool:
+    """Any track can start first. FFmpeg gives one without packets the `start_time` of the rest."""
+    return all(
+        len(stream.index_entries) > 0 or Disposition.attached_pic in stream.disposition
+        for stream in source.container.streams
+    )
 
 
 def _sum_sample_sizes(source: OpenStream) -> int:
