@@ -9,6 +9,7 @@ import pytest
 
 from headrace.errors import MediaError
 from headrace.media.video import VideoDecoder
+from tests.media.test_removed_ranges import remove_ranges
 from tests.support.media_files import build_noise, copy_packets, encode_video
 
 
@@ -71,3 +72,13 @@ def test_late_timestamp_keeps_all_frames():
     data = copy_packets(original, "mp4", delay_packet)
 
     np.testing.assert_equal(list_frames(data), list_frames(original))
+
+
+@pytest.mark.parametrize("range_s", [(0.5, 1.15), (0.7, 1.55), (0.3, 1.1)])
+def test_consecutive_packets_with_one_timestamp_keep_all_frames(range_s):
+    original = encode_hevc("bframes=3:open-gop=0:scenecut=0")
+    data = remove_ranges(original, "matroska", [range_s])
+    with av.open(io.BytesIO(data)) as container:
+        frame_count = sum(1 for _ in container.decode(video=0))
+
+    assert len(list_frames(data)) == frame_count

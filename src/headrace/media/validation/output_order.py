@@ -28,8 +28,8 @@ class OutputOrderTracker:
         self._is_enabled = decoder.name == "hevc"
         self._parameters = ParameterTracker(decoder)
         self._gop_index = 0
-        # By PTS. None stands for several packets with one PTS.
-        self._pending_pictures: dict[int, _Picture | None] = {}
+        # By PTS, the number of packets without a frame, and their picture unless it is ambiguous.
+        self._pending_pictures: dict[int, tuple[int, _Picture | None]] = {}
         self._last_picture: _Picture | None = None
 
     def add_packet(self, packet: "av.Packet[Any]") -> None:
@@ -38,12 +38,15 @@ class OutputOrderTracker:
             return
         self._gop_index += packet.is_keyframe
         picture = _Picture(pts, self._gop_index, self._parameters.inspect_packet(packet))
-        self._pending_pictures[pts] = None if pts in self._pending_pictures else picture
+        pending_count, _ = self._pending_pictures.get(pts, (0, None))
+        self._pending_pictures[pts] = pending_count + 1, None if pending_count else picture
 
     def check_frame(self, frame: Any) -> bool:
         """Record the decoder's next `frame`, and return False if it belongs before the last one."""
-        previous, picture = self._last_picture, self._pending_pictures.pop(frame.pts, None)
-        self._last_picture = picture
+        pending_count, picture = self._pending_pictures.pop(frame.pts, (0, None))
+        if pending_count > 1:
+            self._pending_pictures[frame.pts] = pending_count - 1, None
+        previous, self._last_picture = self._last_picture, picture
         if not (previous and picture and self._parameters.has_independent_keyframes):
             return True
         if picture.pts > previous.pts or picture.gop_index != previous.gop_index:
