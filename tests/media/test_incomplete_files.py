@@ -332,3 +332,13 @@ def test_padding_of_a_preallocated_audio_file_is_not_read(container_format):
 
     np.testing.assert_equal(rows, list(AudioDecoder()({"data": data})))
     assert sum(stored.read_sizes) < 5_000_000
+
+
+def test_segment_before_the_truncated_last_matroska_recording_is_decoded():
+    recording = encode_video(build_noise(25), container_format="matroska")
+    decoder = VideoDecoder(fps=5, start_column="start", end_column="end")
+    row = {"data": 5 * recording + recording[: len(recording) // 2], "start": 1.2, "end": 2.9}
+
+    assert [item["frame_index"] for item in decoder(row)] == list(range(30, 71, 5))
+    with pytest.raises(MediaError, match="prematurely"):
+        list(decoder({**row, "end": 7}))

@@ -140,7 +140,7 @@ def scan_packets(
         MediaError: The demuxer has found damage before `end_s`, which is not tolerated.
     """
     clock, reader = StreamClock(source), StreamDecoder(source, DamageLog(is_tolerated=False))
-    entries, latest_pts = bytearray(), -math.inf
+    entries, latest_pts, has_restarted = bytearray(), -math.inf, False
     order_counts: dict[int, OrderCount] = {}
     parameters = ParameterTracker(source.stream.cctx)
     late_count, has_exact_ranges = 0, source.format_name in _PACKET_HEADER_BYTES
@@ -161,6 +161,7 @@ def scan_packets(
             ):
                 return None
             may_hide_reordering &= packet.pts > latest_pts
+            has_restarted |= packet.is_keyframe and packet.pts <= latest_pts
             latest_pts = max(latest_pts, packet.pts)
             if (
                 may_hide_reordering
@@ -187,8 +188,12 @@ def scan_packets(
             if late_count > 2 * MAX_REORDER_DEPTH:
                 break
     except MediaError:
-        # The decoder's output may have reached `end_s` by the last packet.
-        is_needed = not entries or clock.convert_timestamp(int(latest_pts)) < end_s
+        # The decoder's output may have reached `end_s` by the last packet. After a restart of the
+        # timestamps, as in concatenated files, `latest_pts` is only a lower bound of its time.
+        is_needed = not entries or end_s == math.inf
+        is_needed = is_needed or (
+            not has_restarted and clock.convert_timestamp(int(latest_pts)) < end_s
+        )
         if is_needed and not damage.is_tolerated:
             raise
         return None
