@@ -6,8 +6,8 @@
 
 **Cause.** The [sequential scan](repeated-downloads.md) fell back to a normal open only if a video or audio stream had no `start_time`. FFmpeg gives a stream without packets the container's start time, so that guard never fired. It also omitted subtitle and data tracks.
 
-**Fix.** Every track except cover art must have an index entry after the open.
+**Fix.** After the scan, the first DTS of each track that the open had not indexed must not precede the start time. Refusing every such track was tried first, and read a file of the tests 3.9 times instead of twice.
 
-**Cost.** Other files take the normal open and its extra passes, also if the late track does not start first.
+**Cost.** Other files take the normal open and its extra passes.
 
 **Test.** `test_first_track_in_a_later_fragment_gives_the_times_of_a_full_decode` in `tests/media/test_read_amplification.py`.

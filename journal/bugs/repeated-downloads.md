@@ -21,7 +21,7 @@ The single pass is used only for planning, and its result only if nothing sugges
 |---|---|---|
 | All timestamps shift by the most negative composition offset so far | Reading how FFmpeg computes them | The first packet has the same timestamp after the scan |
 | An invalid fragment fails a normal open, but passes for a cut or is skipped | Fuzzing: 22 of 40 frames without an error | Any error of the demuxer counts, and the samples must fill the `mdat` boxes |
-| A track that starts late has no start time | Reasoning | Every track must have an index entry. A first guard [never fired](late-track-start.md) |
+| A track that starts late has no start time | Reasoning | Its first DTS must not precede the start time. A first guard [never fired](late-track-start.md) |
 
 A first guard compared only the end of the last sample, and missed a fragment that was lost while FFmpeg probed. Of 12,000 files with changed fragment headers, 5 still differ from a local file:
 they give the full number of rows instead of an entry. All have one frame per fragment. In the two that were traced, a default sample size had changed, which FFmpeg seems to limit to its fragment.

@@ -10,11 +10,10 @@ import math
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import av
 import av.logging
-from av.stream import Disposition
 
 from headrace.errors import MediaError
 from headrace.media.container.files import open_ranges
@@ -63,8 +62,10 @@ def scan_fragments(
             source = stack.enter_context(
                 open_measured_stream(view, "video", damage, excess_bytes, is_sequential=True)
             )
-            if source is None or not _has_indexed_all_tracks(source):
-                raise FragmentOrderError("a track has no packet in the first fragments")
+            if source is None or source.start_time is None:
+                raise FragmentOrderError("the first fragments have no packet")
+            # FFmpeg gives a track without packets the `start_time` of the others.
+            late_streams = [s for s in source.container.streams if not len(s.index_entries)]
             check_stream(source)
             # An error that would have failed the open must not pass for the cut of a recording.
             table = scan_packets(
@@ -76,17 +77,17 @@ def scan_fragments(
             raise FragmentOrderError(str(error)) from error
         if table and not (boxes.fills_file() and _sum_sample_sizes(source) == boxes.sample_bytes):
             raise FragmentOrderError("FFmpeg may have skipped an invalid fragment")
+        if table and any(_starts_before(stream, source.start_time) for stream in late_streams):
+            raise FragmentOrderError("a track of a later fragment may start first")
         if table and not _has_first_timestamp(source, int(table.pts[0])):
             raise FragmentOrderError("a later fragment has shifted all timestamps")
         yield source, table
 
 
-def _has_indexed_all_tracks(source: OpenStream) -> bool:
-    """Any track can start first. FFmpeg gives one without packets the `start_time` of the rest."""
-    return all(
-        len(stream.index_entries) > 0 or Disposition.attached_pic in stream.disposition
-        for stream in source.container.streams
-    )
+def _starts_before(stream: Any, start_time: int) -> bool:
+    """Return whether the first DTS of `stream` is below `start_time`, in `av.time_base` units."""
+    entries = stream.index_entries[:1]
+    return any(entry.timestamp * stream.time_base * av.time_base < start_time for entry in entries)
 
 
 def _sum_sample_sizes(source: OpenStream) -> int:
