@@ -12,3 +12,5 @@
 **Cost.** The footer of each file of a manifest with a selection is read once more.
 
 **Tests.** The last two in `tests/sources/test_selection.py`.
+
+An independent test of the fix found that pandas stores such a column as float64, and that filters on times and lists were still refused. Any column of only nulls is now retyped, also to those. A field of a missing struct stays refused.

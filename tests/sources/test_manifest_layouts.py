@@ -304,6 +304,13 @@ def test_byte_order_mark_is_removed_only_at_the_start_of_a_row(tmp_path, delimit
                 reason="it looks like a joined file", raises=ManifestError, strict=True
             ),
         ),
+        pytest.param(
+            "id,lang,duration\na01,en,47\nxKqWz,id,unknown\n",
+            ["a01", "xKqWz"],
+            marks=pytest.mark.xfail(
+                reason="it looks like a header with moved keys", raises=ManifestError, strict=True
+            ),
+        ),
         ("id,name\nid,Indonesian\nen,English\n", ["id", "en"]),
         ("id,type,count\nthe,article,9\nid,noun,5\n", ["the", "id"]),
         ("id,language,score\nclip1,en,3\nclip2,id,NA\n", ["clip1", "clip2"]),

@@ -3,6 +3,7 @@
 import json
 import pickle
 from contextlib import closing
+from datetime import datetime
 
 import msgspec
 import pyarrow as pa
@@ -255,3 +256,32 @@ def test_filter_excludes_the_null_partition(tmp_path):
     options = {"id_column": "id", "filter": pc.field("label").isin(["cat"])}
 
     assert read_ids(hr.read_manifest(tmp_path / "m", **options).source, tmp_path) == ["a"]
+
+
+@pytest.mark.parametrize("empty_type", [pa.null(), pa.float64()])
+@pytest.mark.parametrize(
+    ("value", "expression"),
+    [
+        ("cat", pc.field("value") == "cat"),
+        (datetime(2020, 1, 1), pc.year(pc.field("value")) > 2019),
+        (["cat"], pc.list_value_length(pc.field("value")) > 0),
+    ],
+)
+def test_parquet_file_may_have_no_value_of_a_filtered_column(
+    tmp_path, empty_type, value, expression
+):
+    pq.write_table(pa.table({"id": ["a"], "value": [value]}), tmp_path / "a.parquet")
+    empty_rows = pa.table({"id": ["b"], "value": pa.nulls(1, empty_type)})
+    pq.write_table(empty_rows, tmp_path / "b.parquet")
+    source = hr.read_manifest(f"{tmp_path}/*.parquet", id_column="id", filter=expression).source
+
+    assert read_ids(source, tmp_path) == ["a"]
+
+
+@pytest.mark.xfail(reason="no struct type is tried", raises=ManifestError, strict=True)
+def test_json_file_may_lack_the_object_whose_field_is_filtered(tmp_path):
+    (tmp_path / "a.jsonl").write_text(json.dumps({"id": "a", "size": {"width": 1}}))
+    (tmp_path / "b.jsonl").write_text(json.dumps({"id": "b"}))
+    options = {"id_column": "id", "filter": pc.field("size", "width") == 1}
+
+    assert read_ids(hr.read_manifest(f"{tmp_path}/*.jsonl", **options).source, tmp_path) == ["a"]

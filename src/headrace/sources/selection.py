@@ -28,7 +28,10 @@ from headrace.units import MIB
 _ADDED_COLUMNS = ("input_id", "uri")
 # Each evaluation builds the hash table of an `isin` again.
 _FILTER_BYTES = 32 * MIB
-_NULL_COLUMN_TYPES = (pa.string(), pa.int64(), pa.float64(), pa.bool_())
+_NULL_COLUMN_TYPES = (
+    *(pa.string(), pa.int64(), pa.float64(), pa.bool_()),
+    *(pa.timestamp("us"), pa.timestamp("us", "UTC"), pa.list_(pa.string())),
+)
 _MAX_DISPLAYED_FILTER_LENGTH = 300
 _FRACTION_PATTERN = re.compile(r"-?\d+\.\d+")
 _CAST_OPTION_PATTERN = re.compile(r", allow_\w+=false")
@@ -174,7 +177,7 @@ def _evaluate_with_nulls(expression: pc.Expression, rows: pa.Table) -> NDArray[n
     try:
         return evaluate_filter(expression, rows)
     except pa.ArrowException:
-        indexes = [index for index, item in enumerate(rows.schema) if item.type == pa.null()]
+        indexes = [index for index, item in enumerate(rows.columns) if item.null_count == len(rows)]
         combinations = product(_NULL_COLUMN_TYPES, repeat=len(indexes)) if indexes else ()
         for types in islice(combinations, len(_NULL_COLUMN_TYPES) ** 3):
             for index, column_type in zip(indexes, types, strict=True):
