@@ -11,3 +11,15 @@ It affected 22 of 24 cuts of closed GOPs. No release has the bug.
 **Fix.** It counts the pending packets of each PTS. The order of frames that share a PTS is not checked.
 
 **Test.** `test_consecutive_packets_with_one_timestamp_keep_all_frames` in `tests/media/test_output_order.py`.
+
+## "Invalid data" after an open GOP's keyframe
+
+It affected 14 of 32 cuts of open GOPs, in each of MP4, Matroska and MPEG-TS. Release ab58ba4 has the bug too.
+
+**Cause.** A leading picture may lack its references after a join, but was recognized by a PTS below its keyframe's. The muxer had moved that PTS.
+
+**Fix.** The unit type (RASL) identifies it too. Only that packet is excused, so other lost pictures are still reported.
+
+**Still open.** In 6 of the 32 cuts the trailing pictures lack their references too, and FFmpeg loses up to a GOP. The log is that of a damaged keyframe header. Accepting it would let such damage commit short, so these files keep their entry.
+
+**Test.** `test_leading_pictures_with_a_moved_timestamp_may_lack_references` in `tests/media/test_output_order.py`.

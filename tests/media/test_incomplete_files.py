@@ -342,3 +342,59 @@ def test_segment_before_the_truncated_last_matroska_recording_is_decoded():
     assert [item["frame_index"] for item in decoder(row)] == list(range(30, 71, 5))
     with pytest.raises(MediaError, match="prematurely"):
         list(decoder({**row, "end": 7}))
+
+
+FRAGMENTED = {"container_options": {"movflags": "frag_keyframe+empty_moov"}}
+
+
+def truncate_recording(codec, **options):
+    """Return the frames of a recording, and copies of it that stop within a frame."""
+    data = encode_video(build_noise(10), codec=codec, **options)
+    with av.open(io.BytesIO(data)) as container:
+        packets = [packet for packet in container.demux() if packet.size]
+    sizes = [packet.pos + packet.size * tenths // 10 for packet in packets[4:] for tenths in (5, 8)]
+    frames = [row["frame"] for row in decode_rows(VideoDecoder(), data)]
+    return frames, [data[:size] for size in sizes]
+
+
+@pytest.mark.parametrize("decoder", [VideoDecoder(), VideoDecoder(fps=25)], ids=repr)
+@pytest.mark.parametrize(
+    ("codec", "options"),
+    [
+        ("libvpx-vp9", FRAGMENTED),
+        ("mpeg2video", {"container_format": "mpegts"}),
+        ("mpeg2video", {"container_format": "mpeg2video"}),
+    ],
+)
+def test_truncated_recording_gives_no_partial_frame(codec, options, decoder):
+    expected_frames, recordings = truncate_recording(codec, **options)
+
+    for data in recordings:
+        frames = [row["frame"] for row in decode_rows(decoder, data)]
+
+        assert len(frames) >= 3
+        np.testing.assert_equal(frames, expected_frames[: len(frames)])
+
+
+def test_tolerated_partial_frame_is_marked_as_damaged():
+    expected_frames, recordings = truncate_recording("libvpx-vp9", **FRAGMENTED)
+
+    for data in recordings:
+        for row in decode_rows(VideoDecoder(tolerate_damage=True), data):
+            expected_frame = expected_frames[row["frame_index"]]
+            assert row["is_damaged"] or np.array_equal(row["frame"], expected_frame)
+
+
+def test_later_mp4_recording_with_samples_in_its_header_is_an_error():
+    def encode_fragments(flags):
+        options = {"container_options": {"movflags": flags}, "codec_attributes": {"gop_size": 5}}
+        return encode_video(build_noise(20), **options)
+
+    data = encode_fragments("frag_keyframe")
+
+    assert len(decode_rows(VideoDecoder(), data)) == 20
+    assert len(decode_rows(VideoDecoder(), data + encode_video(build_noise(5)))) == 20
+    assert len(decode_rows(VideoDecoder(), 2 * encode_fragments("frag_keyframe+empty_moov"))) == 40
+    for row_data in (2 * data, open_version(StoredObject(2 * data))):
+        with pytest.raises(MediaError, match="samples of a later recording"):
+            decode_rows(VideoDecoder(fps=5), row_data)

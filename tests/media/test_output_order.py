@@ -13,9 +13,10 @@ from tests.media.test_removed_ranges import remove_ranges
 from tests.support.media_files import build_noise, copy_packets, encode_video
 
 
-def encode_hevc(parameters):
+def encode_hevc(parameters, frame_count=40):
     options = {"x265-params": f"log-level=none:pools=none:keyint=10:b-adapt=0:{parameters}"}
-    return encode_video(build_noise(40), codec="libx265", codec_attributes={"options": options})
+    pictures = build_noise(frame_count)
+    return encode_video(pictures, codec="libx265", codec_attributes={"options": options})
 
 
 def list_frames(data, **options):
@@ -82,3 +83,15 @@ def test_consecutive_packets_with_one_timestamp_keep_all_frames(range_s):
         frame_count = sum(1 for _ in container.decode(video=0))
 
     assert len(list_frames(data)) == frame_count
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts"])
+def test_leading_pictures_with_a_moved_timestamp_may_lack_references(container_format):
+    original = encode_hevc("bframes=3:scenecut=0")
+    data = remove_ranges(original, container_format, [(0.3, 1.1)])
+    frames = list(list_frames(data).values())
+    expected_frames = list(list_frames(original).values())
+
+    np.testing.assert_equal(frames[:6], expected_frames[:6])
+    np.testing.assert_equal(frames[-20:], expected_frames[-20:])
+    assert len(frames) == 30

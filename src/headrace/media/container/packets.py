@@ -21,7 +21,7 @@ from headrace.media.container.demuxing import demux_stream
 from headrace.media.container.files import preserve_offset
 from headrace.media.container.streams import AUDIO_FORMATS, LogRecords, OpenStream
 from headrace.media.container.timestamps import FrameClock
-from headrace.media.validation.bitstream import HeaderParser
+from headrace.media.validation.bitstream import MPEG2_CODECS, HeaderParser
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import (
     find_invalid_mxf_offset,
@@ -33,7 +33,7 @@ from headrace.media.validation.later_recordings import (
     has_later_recording,
 )
 from headrace.media.validation.output_order import OutputOrderTracker
-from headrace.media.validation.pictures import PictureTracker
+from headrace.media.validation.pictures import HEVC_RASL_TYPES, PictureTracker
 from headrace.media.validation.sequences import SequenceTracker
 from headrace.media.validation.skipped_packets import TAG_PREFIXES, GapTracker
 
@@ -96,6 +96,8 @@ class StreamDecoder:
         self._follows_join = False
         self._keyframe_pts: int | None = None
         self._all_keyframe_pts: set[int | None] = {None}
+        # The PTS of each packet whose picture is incomplete, although its frame has no flag.
+        self._partial_pts: set[int | None] = set()
         # What `_load_index` has read of an MP4 file's index.
         self._keyframe_offsets: set[int] = set()
         self._entry_count, self._last_indexed_offset = 0, -1
@@ -293,15 +295,18 @@ class StreamDecoder:
         log_records: LogRecords,
     ) -> list[Any]:
         """Return the usable `frames` of `packet`, and report or suspect any damage."""
+        if packet is not None and self._leaves_partial_picture(packet, is_rejected=bool(cause)):
+            self._partial_pts.add(packet.pts)
         if packet is not None and packet.is_corrupt and self._source.format_name != "mpegts":
             cause = "the packet is incomplete"
         cause = cause or self._find_logged_error(log_records)
         if any(map(is_frame_damaged, frames)):
             cause = cause or "a frame has errors"
+        if any(map(self._is_damaged_or_partial, frames)):
             if self._damage.is_tolerated and not self._is_starting:
-                self._damage.report_damage(cause)
+                self._damage.report_damage(cause or "a frame is incomplete")
             else:
-                frames = [frame for frame in frames if not is_frame_damaged(frame)]
+                frames = [frame for frame in frames if not self._is_damaged_or_partial(frame)]
         if not cause:
             self._is_starting &= not frames
             if self._suspected_cause and packet is not None:
@@ -315,6 +320,18 @@ class StreamDecoder:
                     self._damage.report_damage(self._suspected_cause)
             self._suspect_damage(f"{cause} at packet {self._packet_count}")
         return frames
+
+    def _leaves_partial_picture(self, packet: "av.Packet[Any]", *, is_rejected: bool) -> bool:
+        """Return whether the decoder may output a part of `packet` without an error flag."""
+        if not self._is_video or self._is_starting:
+            return False
+        if self._source.format_name in _FRAMED_FORMATS and packet.is_corrupt:
+            return True
+        # It keeps a rejected reference picture, and returns that when it is flushed.
+        return is_rejected and self._stream.cctx.name in MPEG2_CODECS
+
+    def _is_damaged_or_partial(self, frame: Any) -> bool:
+        return is_frame_damaged(frame) or frame.pts in self._partial_pts
 
     def _is_indexed_as_keyframe(self, packet: "av.Packet[Any]") -> bool:
         """The flag of a packet comes from its picture header, which may be damaged."""
@@ -336,6 +353,11 @@ class StreamDecoder:
         log_text = "".join(text for _, _, text in log_records)
         pts, keyframe_pts = packet.pts, self._keyframe_pts
         may_be_leading = pts is None or keyframe_pts is None or pts < keyframe_pts
+        # A muxer may have moved the PTS of a leading picture behind that of its keyframe.
+        if "POC" in log_text and not may_be_leading:
+            slice_type = self._parser.parse_headers(memoryview(packet)).slice_type
+            if may_be_leading := slice_type in HEVC_RASL_TYPES:
+                self._pictures.discard_packet(packet)
         # A picture that repeats a picture order count is dropped, with those that refer to it.
         self._follows_join |= "Duplicate POC" in log_text
         self._pictures.is_enabled &= not self._follows_join

@@ -148,6 +148,7 @@ class Mp4SizeReader:
         self._is_fragmented = self._has_stated_length = False
         self._error: MediaError | None = None
         self._last_type = b""
+        self._is_in_later_header = self._has_skipped_samples = False
         self.sample_bytes = 0
 
     def announces_size(self) -> bool:
@@ -196,6 +197,7 @@ class Mp4SizeReader:
         is_declared = self._has_stated_length or not self._is_fragmented
         if box_type in (b"moov", b"mdat", b"moof") and is_declared:
             self._declared_bytes = max(self._declared_bytes, end_offset)
+        self._check_later_recording(box_type, offset)
         if box_type == b"moov":
             for child_type, *child_range in iterate_boxes(
                 file, offset, min(end_offset, file_bytes)
@@ -216,6 +218,20 @@ class Mp4SizeReader:
                 segment_bytes = sum(size & 0x7FFFFFFF for (size,) in sizes)
                 self._indexed_bytes = max(self._indexed_bytes, end_offset + segment_bytes)
         return box_type
+
+    def _check_later_recording(self, box_type: bytes, offset: int) -> None:
+        """FFmpeg reads the fragments of a concatenated file, but not the samples of its `moov`."""
+        if box_type == b"moov" and self._is_fragmented:
+            self._is_in_later_header = not (self._has_stated_length or self._indexed_bytes)
+        elif box_type == b"mdat":
+            self._has_skipped_samples |= self._is_in_later_header
+        elif box_type == b"moof":
+            self._is_in_later_header = False
+            if self._has_skipped_samples:
+                self._error = MediaError(
+                    f"the file is corrupt: FFmpeg skips the samples of a later recording before "
+                    f"byte {offset}"
+                )
 
 
 def _find_invalid_box(file: BinaryIO, offset: int, end_offset: int) -> int | None:

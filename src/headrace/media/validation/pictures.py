@@ -18,7 +18,7 @@ _TRACKED_CODECS = ("h264", "hevc", AV1_CODEC, "mpeg1video", "mpeg2video", "mpeg4
 # A packet up to this size may only end a sequence or repeat the previous picture, except in AV1.
 _MAX_MARKER_BYTES = 16
 # The unit types of an open GOP's keyframe, its leading pictures, and those that a cut breaks.
-_HEVC_CRA, _HEVC_LEADING_TYPES, _HEVC_RASL_TYPES = 21, (6, 7, 8, 9), (8, 9)
+_HEVC_CRA, _HEVC_LEADING_TYPES, HEVC_RASL_TYPES = 21, (6, 7, 8, 9), (8, 9)
 # The start code of an MPEG-4 picture, and the byte whose first two bits are its type.
 _MPEG4_PICTURE = re.compile(rb"\0\0\x01\xb6(.)", re.DOTALL)
 _MPEG4_I_TYPE, _MPEG4_B_TYPE = 0, 2
@@ -90,7 +90,7 @@ class PictureTracker:
             expected_types = _HEVC_LEADING_TYPES if self._keyframe_count else (_HEVC_CRA,)
             self.is_at_hevc_start = slice_type in expected_types
             # A muxer may have given the keyframe a PTS below those of its leading pictures.
-            if self.is_at_hevc_start and slice_type in _HEVC_RASL_TYPES:
+            if self.is_at_hevc_start and slice_type in HEVC_RASL_TYPES:
                 return
         if self._mpeg4_counter:
             self._mpeg4_counter.add_packet(packet)
@@ -109,6 +109,10 @@ class PictureTracker:
         has_references = self._decodes_leading_pictures and self._keyframe_count > 1
         if keyframe_pts is not None and (packet.pts >= keyframe_pts or has_references):
             self._pending_pts.add(packet.pts)
+
+    def discard_packet(self, packet: "av.Packet[Any]") -> None:
+        """Expect no frame for `packet`, whose references a join has removed."""
+        self._pending_pts -= {packet.pts}
 
     def add_frame(self, frame: Any) -> None:
         self._untimed_count -= frame.pts is None

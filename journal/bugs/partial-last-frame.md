@@ -1,0 +1,21 @@
+# A truncated recording committed its incomplete last frame
+
+**Found by** an independent test of the media stages, which stopped recordings at random bytes. Release ab58ba4 has the bug too.
+
+| Of 30 truncations, those with wrong pixels | Before | After | Cause |
+|---|---|---|---|
+| VP9 in fragmented MP4 | 23 | 0 | The demuxer flags the packet, but the decoder does not flag its frame |
+| MPEG-2 in MPEG-TS | 23 | 0 | The decoder rejects the packet, and returns its picture without a flag when it is flushed |
+| HEVC in MPEG-TS, raw HEVC | 19, 28 | 19, 28 | Neither the demuxer nor the decoder reports anything |
+
+**Fix.** `StreamDecoder` records the PTS of such a packet and drops its frame. With `tolerate_damage` it keeps the frame and sets `is_damaged`. MPEG-1, MPEG-PS and raw MPEG-2 are covered too.
+A first version also counted that frame as an error of the packet that returned it. Damage just before the last packet would then have passed for a cut.
+
+**Cost.** If the rejected MPEG packet has no PTS, the remaining frames without one are dropped, also a complete one.
+
+## Still open
+
+- HEVC has no packet length in those formats, and FFmpeg accepts a slice that ends early. Dropping the last packet would cost every valid file a frame. A file size that is no multiple of 188 would reveal most truncations of MPEG-TS at a random byte, but none at a packet boundary. That was not built.
+- The MPEG-2 decoder loses the complete frame that it would have returned for the rejected packet.
+
+**Test.** `test_truncated_recording_gives_no_partial_frame` in `tests/media/test_incomplete_files.py`.
