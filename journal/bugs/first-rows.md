@@ -9,7 +9,7 @@
 | A new coordinator used a part of a differing worker, if both had died before the check | The part's file does not name its workers | No part is stored with rows of a worker on probation, until the coordinator has answered that report. A worker without peers need not ask |
 | The only worker that returned after a takeover repeated the first rows of an input | The election began while the others were awaited, and ran although none came | None begins during that wait |
 
-An input is reported 2 s after its writer has 16 rows, or one row if the table has parts. So the original attempt leads the ballots, and a fatal row is unlikely to kill the voters.
+An input is reported 2 s after its writer has 16 rows, or one row if the table has parts, and then also when [its attempt fails](first-rows-failed-attempts.md). So the original attempt leads the ballots, and a fatal row is unlikely to kill the voters.
 
 Without parts, nothing waits for such an election, and a ballot may wait for an executor until a whole input ends. So it has no timeout and blocks no joining worker until a bundle is held.
 With the usual 120 s, one idle differing worker would outvote all busy ones.

@@ -2,13 +2,14 @@
 
 import pytest
 
-from headrace.protocol.messages import peer
+from headrace.protocol.messages import control, peer
 from headrace.protocol.messages.executor import AttemptsFailed, DiscardAttempts, RunTask
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.worker import events
-from tests.support.worker_driver import WorkerDriver
+from tests.support.worker_driver import OWN_PEER, WorkerDriver
 
 STAGES = [
     StageSpec(name="flat_map", kind="flat_map", is_splittable=True),
@@ -39,3 +40,40 @@ def test_first_discard_of_the_writer_stores_the_parts(fault):
     later_messages = worker.messages[worker.messages.index(task) :]
     discards = [message for message in later_messages if isinstance(message, DiscardAttempts)]
     assert discards[0] == DiscardAttempts([ATTEMPT_ID], stores_parts=True)
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_attempt_that_fails_on_probation_starts_the_comparison_of_its_workers(is_remote):
+    """No part is stored before that comparison, so each attempt would start at the first part."""
+    worker = WorkerDriver(STAGES, ["map", "write"])
+    worker.send_event(control.AdmitWorker("run", control.Admission(True, frozenset(), 1, 7)))
+    worker.transfer_rows(worker.offer_rows(1, 64), ATTEMPT_ID, 0, path=(2,))
+    worker.transfer_rows(worker.offer_rows(2, 64), ATTEMPT_ID, 0, path=(0,))
+    worker.advance_time(0.6)
+    assert not worker.list_messages(control.ReportFirstRows)
+
+    if is_remote:
+        worker.send_peer_message(peer.SettleAttempts(attempt_ids=[ATTEMPT_ID], result=FAILURE))
+    else:
+        worker.send_executor_message("map", AttemptsFailed({ATTEMPT_ID: FAILURE}))
+
+    [report] = worker.list_messages(control.ReportFirstRows)
+    assert (report.position, report.producer_ids) == (0, {7})
+
+
+@pytest.mark.parametrize(("row_count", "has_failed"), [(15, True), (16, False)])
+def test_call_after_the_first_rows_of_a_replay_does_not_fail_it(row_count, has_failed):
+    worker = WorkerDriver(STAGES, ["map", "write"])
+    options = {ATTEMPT_ID: control.AttemptOptions(max_row_count=16)}
+    for stage_index, path, count in [(1, (2,), 1), (2, (0,), row_count)]:
+        credit_id = worker.offer_rows(stage_index, 64).credit_id
+        segments = [Segment(ATTEMPT_ID, 0, "id", path, count, 0, 64)]
+        writers, roles = {ATTEMPT_ID: OWN_PEER}, {ATTEMPT_ID: "replay"}
+        worker.send_peer_message(
+            peer.Transfer(credit_id, segments, writers, roles=roles, options=options)
+        )
+        worker.advance_time(0.1)
+
+    worker.send_executor_message("map", AttemptsFailed({ATTEMPT_ID: FAILURE}))
+
+    assert (ATTEMPT_ID in worker.get_peer_results()) == has_failed

@@ -13,6 +13,7 @@ from headrace.protocol.messages.control import (
     ReportFirstRows,
     ResolveFirstRows,
 )
+from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import Segment
 from headrace.worker.context import RunContext
@@ -61,8 +62,7 @@ class FirstRows:
                 continue
             entries = self._entries[segment.table_index]
             if (entry := entries.get(attempt.attempt_id)) is None:
-                path = context.tree.get_path(segment.table_index)
-                has_parts = any(context.stages[index].is_splittable for index in path)
+                has_parts = self._has_parts(segment.table_index)
                 if self._flow.reorder_queues and not has_parts:
                     continue  # A replay would wait for the ordered stage, and take its memory.
                 entry = _Entry(attempt, 1 if has_parts else CHECKED_ROW_COUNT)
@@ -72,20 +72,10 @@ class FirstRows:
                 entry.report_s = context.now_s + _LEAD_S
 
     def handle_tick(self) -> None:
-        context = self._context
         for table_index, entries in self._entries.items():
-            for attempt_id, entry in entries.items():
-                attempt = entry.attempt
-                is_due = entry.missing_row_count <= 0 and context.now_s >= entry.report_s
-                if not is_due or attempt.whole_mask >> table_index & 1:
-                    continue
-                if not (ids := self._find_awaited_ids(attempt, table_index)) <= entry.reported_ids:
-                    entry.reported_ids = ids
-                    context.send_to_coordinator(
-                        ReportFirstRows(
-                            context.run_id, table_index, attempt_id, attempt.position, ids
-                        )
-                    )
+            for entry in entries.values():
+                if entry.missing_row_count <= 0 and self._context.now_s >= entry.report_s:
+                    self._report_entry(entry, table_index)
 
     def handle_resolution(self, message: ResolveFirstRows) -> None:
         if message.accepted_ids:
@@ -97,6 +87,22 @@ class FirstRows:
         for entries in self._entries.values():
             for entry in entries.values():
                 entry.reported_ids = frozenset()
+
+    def _report_entry(self, entry: _Entry, table_index: int) -> None:
+        context, attempt = self._context, entry.attempt
+        if attempt.whole_mask >> table_index & 1:
+            return
+        if not (ids := self._find_awaited_ids(attempt, table_index)) <= entry.reported_ids:
+            entry.reported_ids = ids
+            context.send_to_coordinator(
+                ReportFirstRows(
+                    context.run_id, table_index, attempt.attempt_id, attempt.position, ids
+                )
+            )
+
+    def _has_parts(self, table_index: int) -> bool:
+        context = self._context
+        return any(context.stages[i].is_splittable for i in context.tree.get_path(table_index))
 
     def _find_awaited_ids(self, attempt: Attempt, table_index: int) -> frozenset[int]:
         """A worker without peers has nobody to be compared with."""
@@ -110,6 +116,10 @@ class FirstRows:
         return frozenset([self._context.admission.probation_id])
 
     def _forget_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
-        for entries in filter(None, self._entries.values()):
-            for attempt in attempts:
-                entries.pop(attempt.attempt_id, None)
+        """Report one that has failed, or the input's attempts might never store a part."""
+        for table_index, entries in self._entries.items():
+            for attempt in attempts if entries else ():
+                entry, failure = entries.pop(attempt.attempt_id, None), attempt.failure or result
+                has_failed = isinstance(failure, Failure) and failure.kind != "oversized"
+                if entry and has_failed and self._has_parts(table_index):
+                    self._report_entry(entry, table_index)

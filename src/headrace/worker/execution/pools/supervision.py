@@ -391,6 +391,8 @@ class Supervision:
     ) -> None:
         if (attempt := self._flow.attempts.get(attempt_id)) is None:
             return
+        if attempt.is_truncated and not pool.is_writer:
+            return  # The replay has all its rows, so the failed call was for a later one.
         self._failed_ids.append(attempt_id)
         # A canary that confirms a stall is no committed input, so it says nothing about the stage.
         is_confirming = attempt.options and attempt.options.timeout_stage_index is not None
