@@ -325,7 +325,7 @@ def test_differing_worker_commits_no_empty_output_after_an_input_without_rows(fi
     assert cluster.table.outputs == empty_positions
 
 
-def test_each_bundle_without_rows_costs_one_input_on_one_other_worker():
+def test_each_bundle_without_rows_costs_one_input_on_three_other_workers():
     worker_ids = list(map(str, range(50)))
     cluster = Cluster(input_s=2.0).start_first_job(worker_ids)
     cluster.compute_row = lambda *_: None
@@ -340,7 +340,7 @@ def test_each_bundle_without_rows_costs_one_input_on_one_other_worker():
         assert cluster.replay_counts[worker_id].total() == previous_count
 
     assert len(cluster.table.outputs) == 3
-    assert sum(counts.total() for counts in cluster.replay_counts.values()) == 3
+    assert sum(counts.total() for counts in cluster.replay_counts.values()) == 9
 
 
 def test_majority_confirms_an_empty_output_that_a_differing_worker_disputes():

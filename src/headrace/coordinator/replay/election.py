@@ -20,7 +20,7 @@ from headrace.coordinator.replay.samples import Outputs, Sample
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
 
 # For each stage. Its other workers are checked against the result, like any that joins later.
-_MAX_VOTER_COUNT = 7
+MAX_VOTER_COUNT = 7
 # The first two repetitions start once most voters are ready, and the others once all are.
 _EARLY_REPETITION_COUNT = 2
 # A ballot that needs other workers for some stages is cast with this many sets of those.
@@ -159,7 +159,7 @@ class Election:
         for index, voter_ids in self._voter_ids.items():
             eligible_ids = set(self._list_eligible_ids(index))
             voter_ids &= eligible_ids
-            count, other_ids = _MAX_VOTER_COUNT - len(voter_ids), eligible_ids - voter_ids
+            count, other_ids = MAX_VOTER_COUNT - len(voter_ids), eligible_ids - voter_ids
             voter_ids.update(heapq.nsmallest(count, other_ids, _rank_worker))
         worker_ids = sorted(set().union(*self._voter_ids.values()))
         self._voters = {

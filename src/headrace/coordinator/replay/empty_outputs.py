@@ -1,16 +1,17 @@
 """Confirms bundles without rows, while a table has no rows with which to compare their workers.
 
 Equal empty outputs say nothing about other inputs, so each such bundle needs its own confirmation:
-another worker runs a few of its inputs. See journal/bugs/first-commit-empty-outputs.md.
+other workers run a few of its inputs. See journal/bugs/first-commit-empty-outputs.md.
 """
 
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 from pyroaring import BitMap
 
-from headrace.coordinator.replay.election import Election
+from headrace.coordinator.replay.election import MAX_VOTER_COUNT, Election
 from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.replay.samples import MAX_FIRST_GROUP_COUNT, Sample
 from headrace.protocol.messages.outcome import Bundle
@@ -20,14 +21,17 @@ ElectionFactory = Callable[[Sample, Callable[[int], Iterable[str]]], Election]
 
 
 class EmptyOutputCheck:
-    """An election on some inputs of one bundle, with one voter for each stage.
+    """Elections on some inputs of one bundle, each with one voter for each stage.
+
+    With the bundle's worker, the voters are a majority of a stage's workers or of
+    `MAX_VOTER_COUNT`. All of them must find no rows.
 
     Args:
-        producer_ids: The workers of the bundle. One of them votes only if its stage has no other.
+        producer_ids: The workers of the bundle. They vote only if their stage has too few others.
 
     Attributes:
-        is_confirmed: The voter has found no rows either, or could not run the inputs.
-        disputed_positions: The inputs for which it has found rows.
+        is_confirmed: Each voter has found no rows either, or could not run the inputs.
+        disputed_positions: The inputs for which one has found rows.
     """
 
     def __init__(
@@ -44,30 +48,47 @@ class EmptyOutputCheck:
         self._producer_ids = producer_ids
         self._list_eligible_ids = list_eligible_ids
         self._rank = zlib.crc32(bundle.bundle_id.encode())
-        self._voter_ids: dict[int, str] = {}
+        # By stage index, and then by the index of an election.
+        self._voter_ids: defaultdict[int, dict[int, str]] = defaultdict(dict)
+        self._voter_count = max([1, *map(self._count_voters, context.routes.user_indexes)])
         sample = Sample(list(bundle.positions[:MAX_FIRST_GROUP_COUNT]), {})
-        self._election = build_election(sample, self._select_voter)
+        self._elections = [
+            build_election(sample, partial(self._select_voter, election_index))
+            for election_index in range(self._voter_count)
+        ]
 
     def advance(self, get_working_time: Callable[[], float]) -> None:
         if self.is_confirmed or self.disputed_positions:
             return
-        if result := self._election.advance(get_working_time):
-            self.disputed_positions.update(k for k, files in result.outputs.items() if files.paths)
-            self.is_confirmed = not self.disputed_positions
+        for election in list(self._elections):
+            if election.advance(get_working_time):
+                self._elections.remove(election)
+            for ballot in election.list_ballots().values():
+                self.disputed_positions.update(k for k, v in ballot.outputs.items() if v.paths)
+        self.is_confirmed = not (self._elections or self.disputed_positions)
 
-    def _select_voter(self, index: int) -> list[str]:
-        """A voter stays for as long as it can run the stage."""
-        voter_id = self._voter_ids.get(index)
+    def _count_voters(self, index: int) -> int:
+        """A producer that votes may be the one that has dropped the rows, so it adds a voter."""
+        worker_ids = self._get_eligible_ids(index)[:MAX_VOTER_COUNT]
+        count = len(worker_ids) // 2
+        return count + (sum(key not in self._producer_ids for key in worker_ids) < count)
+
+    def _select_voter(self, election_index: int, index: int) -> list[str]:
+        """A voter stays while it can run the stage. Neighbors share faults, so they are spaced."""
+        voter_ids = self._voter_ids[index]
+        voter_id = voter_ids.get(election_index)
         if voter_id is None or not self._context.routes.is_usable({index: voter_id}):
-            worker_ids = self._context.hosts.membership.scan_workers(
-                (self._list_eligible_ids, index), partial(self._sort_eligible_ids, index)
-            )
-            count = min(len(self._producer_ids) + 1, len(worker_ids))
-            ids = [worker_ids[(self._rank + offset) % len(worker_ids)] for offset in range(count)]
+            worker_ids = self._get_eligible_ids(index)
+            start = self._rank + election_index * len(worker_ids) // self._voter_count
+            count = min(len(self._producer_ids) + self._voter_count, len(worker_ids))
+            ids = [worker_ids[(start + offset) % len(worker_ids)] for offset in range(count)]
             if not ids:
                 return []
-            voter_id = self._voter_ids[index] = min(ids, key=self._producer_ids.__contains__)
+            voter_id = min(ids, key=lambda k: (k in voter_ids.values(), k in self._producer_ids))
+            voter_ids[election_index] = voter_id
         return [voter_id]
 
-    def _sort_eligible_ids(self, index: int) -> list[str]:
-        return sorted(self._list_eligible_ids(index))
+    def _get_eligible_ids(self, index: int) -> list[str]:
+        return self._context.hosts.membership.scan_workers(
+            (self._list_eligible_ids, index), lambda: sorted(self._list_eligible_ids(index))
+        )
