@@ -6,18 +6,22 @@
 
 **Cause.** That one vote exempted all later bundles without rows, although it showed nothing about any worker.
 
-**Fix.** The exemption is gone. Until the table has rows, another worker runs up to 4 inputs of each bundle without rows. If it finds none, only that bundle is released.
-If it finds some, an election on those inputs decides.
+**Fix.** The exemption is gone. Until the table has rows, other workers run up to 4 inputs of each bundle without rows: as many as make a majority with the bundle's worker, of at most 7 voters.
+If none finds a row, only that bundle is released. Otherwise an election on those inputs decides.
 
 | Option | Verdict |
 |---|---|
 | Hold all such bundles until some input has rows | Not built. A job whose filter drops everything would commit nothing until its end, and stall at its workers' limit of attempts |
+| One voter for each bundle | Built first. An independent test showed that two differing workers of five confirm each other: 17 of 60 rows in 2 of 4 runs. Now 60 in 4 of 4 |
+| Trust a voter that has once been in a majority | Not built. A differing worker also agrees on inputs that really have no rows |
 | An election of 7 voters for each bundle | Not built. They would run one after another, and each costs 7 inputs |
 | One confirmation for each worker | Not built. Its first inputs may really have no rows |
 
-**Cost.** An input without rows has no prefix, so it runs whole. Until the first row, each bundle costs one more long input or up to 4 short ones. A first job of several workers whose long inputs all have no rows computes each twice.
+**Cost.** An input without rows has no prefix, so it runs whole. Until the first row, each voter runs one long input or up to 4 short ones of each bundle. A first job whose long inputs all have no rows computes each twice with 2 or 3 workers, and 4 times with 6 or more.
 
-**Limits.** It is a sample, as is each check. A differing worker still commits a bundle whose sampled inputs really have no rows, if no worker has had a row by then.
+**Limits.** It is a sample, as is each check. A differing worker still commits a bundle whose sampled inputs really have no rows, if no worker has had a row by then: 11 to 16 of 20 rows remained when every 10th input had one.
+That is a known issue, and nothing was built for it. Running all inputs of such a bundle would fix it, at the cost above for short inputs too. So would retracting the empty outputs of a worker that is excluded later, which needs a durable record of their producers.
+With over 7 workers, the voters are a sample too, and all of them may differ.
 
 ## The cases of one voter remain
 
@@ -29,4 +33,4 @@ A differing worker can still [write a new table alone](first-commit-check.md). N
 | Have no share of `max_concurrency` | A fix is possible: the share must move to a voter, and back for each repetition. The stage would stop for each model load, and a ballot whose helper loses its share would be lost |
 | Serve other jobs | A fix is possible: each first job with one worker would have to take a second from another job, which drains it and loads both models again |
 
-**Test.** `test_differing_worker_commits_no_empty_output_after_an_input_without_rows` and the two tests after it in `tests/coordinator/test_first_commit.py`.
+**Test.** `test_differing_worker_commits_no_empty_output_after_an_input_without_rows` and the five tests after it in `tests/coordinator/test_first_commit.py`.

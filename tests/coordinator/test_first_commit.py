@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from headrace.coordinator import commands
 from headrace.coordinator.machine import Coordinator
@@ -13,6 +14,7 @@ from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.jobs import HISTORY_SAVE_INTERVAL_S
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.outcome import Bundle, pack_input_ids
 from headrace.protocol.messages.parts import PartId
 from tests.support.coordinator_harness import RUN_ID, STAGES
 from tests.support.replay_harness import STORED_ROW, ReplayCluster
@@ -65,6 +67,10 @@ class Cluster(ReplayCluster):
         return super()._execute_command(command)
 
 
+def drop_rows_on_differing_workers(request, _):
+    return None if request.options.hosts[0].worker_id[0] == "x" else STORED_ROW
+
+
 def test_lone_worker_commits_without_a_replay():
     cluster = Cluster().start_first_job(["a"])
 
@@ -95,6 +101,26 @@ def test_draining_workers_are_compared(draining_ids):
     cluster.run_workers(10)
 
     assert list(cluster.table.outputs) == [positions["a"]]
+
+
+@pytest.mark.parametrize("worker_ids", [["a", "x"], ["a", "b", "x1", "x2"]])
+@pytest.mark.parametrize("row", [WRONG_ROW, None])
+def test_exit_order_of_draining_workers_breaks_no_tie(worker_ids, row):
+    cluster = Cluster().start_first_job(worker_ids)
+    for worker_id in worker_ids:
+        cluster.request_lease(worker_id, 1)
+    for worker_id in worker_ids:
+        cluster.send_message(worker_id, control.AnnounceDrain(RUN_ID))
+    if row is None:
+        cluster.compute_row = drop_rows_on_differing_workers
+    cluster.finish_input(worker_ids[-1], row=row)
+    cluster.run_workers(12)
+
+    for worker_id in worker_ids[:-1]:
+        cluster.disconnect_worker(worker_id)
+        cluster.run_workers(5)
+
+    assert not cluster.table.outputs
 
 
 def test_draining_worker_of_a_later_stage_is_compared():
@@ -369,6 +395,40 @@ def test_worker_that_drops_all_rows_commits_no_output():
     assert (len(cluster.table.outputs), cluster.list_excluded_ids()) == (0, ["x"])
 
 
+@pytest.mark.parametrize(("differing_count", "worker_count"), [(2, 5), (3, 7), (9, 20)])
+@pytest.mark.parametrize("peer_ids", ["", "012"])
+def test_differing_minority_confirms_no_empty_output(differing_count, worker_count, peer_ids):
+    differing_ids = [f"x{index}" for index in range(differing_count)]
+    correct_ids = list(map(str, range(worker_count - differing_count)))
+    cluster = Cluster().start_first_job(differing_ids + correct_ids)
+    cluster.compute_row = drop_rows_on_differing_workers
+    cluster.hanging_ids.update(correct_ids)
+
+    for worker_id in differing_ids * 4:
+        cluster.finish_input(worker_id, peer_ids, row=None)
+    cluster.run_workers(15)
+
+    assert not cluster.table.outputs
+
+
+@pytest.mark.xfail(strict=True, reason="only the first 4 inputs of a bundle are confirmed")
+def test_differing_worker_commits_no_empty_output_of_a_sparse_bundle():
+    cluster = Cluster().start_first_job(["a", "b", "x"])
+    positions = BitMap(cluster.request_lease("x", 10))
+    cluster.compute_row = lambda request, position: (
+        drop_rows_on_differing_workers(request, position) if position == positions.max() else None
+    )
+    input_ids = pack_input_ids([f"input-{position}" for position in positions])
+    bundle = Bundle(
+        bundle_id="empty", positions=positions, packed_input_ids=input_ids, files=[], schema=None
+    )
+
+    cluster.send_message("x", control.ReportBundle(RUN_ID, bundle, cluster.list_producers("x")))
+    cluster.run_workers(15)
+
+    assert positions.max() not in cluster.table.outputs
+
+
 def test_worker_without_a_share_is_checked_when_it_gets_one():
     stages = [replace(item, max_concurrency=1) if item.resources else item for item in STAGES]
     cluster = Cluster().start_first_job(["a", "b"], stages=stages)
@@ -562,6 +622,24 @@ def test_worker_that_never_answers_delays_the_commit_only_until_a_timeout():
 
     assert list(cluster.table.outputs) == [positions["a"]]
     assert not cluster.get_admission("b").is_admitted
+
+
+@pytest.mark.parametrize("working_index", range(3))
+def test_fetch_workers_that_hang_do_not_switch_the_comparison_off(working_index):
+    cluster, fetch_ids = Cluster(), ["f0", "f1", "f2"]
+    for worker_id in fetch_ids:
+        cluster.connect_worker(worker_id, stage_names=[STAGES[0].name])
+    for worker_id in "xab":
+        cluster.connect_worker(worker_id, stage_names=[stage.name for stage in STAGES[1:]])
+    cluster.start_first_job([])
+    working_id = fetch_ids.pop(working_index)
+    cluster.hanging_ids.update(fetch_ids)
+
+    cluster.finish_input(working_id, ["x"], WRONG_ROW)
+    report = cluster.finish_input(working_id, ["a"])
+    cluster.run_workers(100)
+
+    assert cluster.table.outputs == report.bundle.positions
 
 
 def test_outage_does_not_switch_the_comparison_off():

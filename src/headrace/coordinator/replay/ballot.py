@@ -1,6 +1,7 @@
 """One worker's rows in an election. If they do not decide it, they serve for the worker's check."""
 
 from dataclasses import dataclass
+from itertools import takewhile
 
 from headrace.coordinator.events import FieldPath
 from headrace.coordinator.replay.runner import ReplayLostError, RouteRunner, Steps
@@ -28,6 +29,7 @@ class Ballot(RouteRunner):
         self.varying_paths: set[FieldPath] = set()
         self.repetition_count = self._due_count = 0
         self._steps = self._run_ballot()
+        self._start_row_counts = {index: self._get_row_count(index) for index in self.route}
 
     @property
     def failure(self) -> Failure | None:
@@ -42,12 +44,21 @@ class Ballot(RouteRunner):
             return False
         return True
 
+    def has_idle_helper(self, voter_id: str) -> bool:
+        """Return whether a stage before those of `voter_id` has emitted no row since the start."""
+        indexes = takewhile(lambda index: self.route[index] != voter_id, self.route)
+        return any(self._get_row_count(index) == self._start_row_counts[index] for index in indexes)
+
     def wait_for_outputs(self) -> Steps[Outputs]:
         """Return none if its inputs have failed or were lost."""
         while not self.outputs and self.advance(0):
             if not self.outputs:
                 yield
         return self.outputs
+
+    def _get_row_count(self, index: int) -> int:
+        heartbeat = self.context.heartbeats.get(self.route[index])
+        return heartbeat.stages[index].counters.output_rows if heartbeat else 0
 
     def _run_ballot(self) -> Steps[None]:
         outputs = yield from self._run_first_inputs()

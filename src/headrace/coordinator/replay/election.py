@@ -8,7 +8,7 @@ import itertools
 import math
 import zlib
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
@@ -26,11 +26,16 @@ _EARLY_REPETITION_COUNT = 2
 # A ballot that needs other workers for some stages is cast with this many sets of those.
 _MAX_ROUND_COUNT = 3
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.25, 8.0
+# A ballot is copied once a helper has emitted no row for this long, as a fetch without its store.
+_COPY_DELAY_S = 15.0
 
 
 @dataclass(eq=False)
 class _Voter:
     ballot: Ballot | None = None
+    # Those with other helpers, until one of them or `ballot` has outputs.
+    copies: list[Ballot] = field(default_factory=list)
+    copy_count: int = 0
     retry_count: int = 0
     retry_s: float = -math.inf
     # When its ballots began to fail.
@@ -170,20 +175,40 @@ class Election:
     def _advance_voter(self, worker_id: str, voter: _Voter) -> None:
         context = self._context
         if voter.ballot is None and context.time_s >= voter.retry_s:
-            variant = voter.retry_count + self._round_index
-            route = context.routes.plan_route(worker_id, variant, may_use_candidates=True)
-            indexes = [index for index, ids in self._voter_ids.items() if worker_id in ids]
-            if route and all(route[index] == worker_id for index in indexes):
-                voter.ballot = self._build_ballot(route=route)
+            route = self._plan_route(worker_id, voter)
+            voter.ballot = self._build_ballot(route=route) if route else None
         if (ballot := voter.ballot) is None:
             return
         previous_state = bool(ballot.outputs), ballot.repetition_count
+        voter.ballot = ballot = self._advance_copies(worker_id, voter, ballot)
         if not ballot.advance(self._repetition_count):
             voter.is_too_small = bool(ballot.failure and ballot.failure.kind == "oversized")
             self._discard_ballot(voter)
         elif previous_state != (bool(ballot.outputs), ballot.repetition_count):
             self._progress_s, voter.is_late = context.time_s, False
             self._end_outage(voter)
+
+    def _plan_route(self, worker_id: str, voter: _Voter) -> Route | None:
+        variant = voter.retry_count + voter.copy_count + self._round_index
+        route = self._context.routes.plan_route(worker_id, variant, may_use_candidates=True)
+        indexes = [index for index, ids in self._voter_ids.items() if worker_id in ids]
+        return route if route and all(route[index] == worker_id for index in indexes) else None
+
+    def _advance_copies(self, worker_id: str, voter: _Voter, ballot: Ballot) -> Ballot:
+        """Return the first copy of `ballot` that has outputs, or else `ballot`."""
+        voter.copies = [] if ballot.outputs else [item for item in voter.copies if item.advance(0)]
+        ballots = [ballot, *voter.copies]
+        if finished_ballot := next((item for item in ballots if item.outputs), None):
+            voter.copies = []
+            return finished_ballot
+        may_copy = voter.copy_count + 1 < _MAX_ROUND_COUNT and self.timeout_s < math.inf
+        is_due = self._context.time_s >= ballots[-1].progress_s + _COPY_DELAY_S
+        if may_copy and is_due and all(item.has_idle_helper(worker_id) for item in ballots):
+            voter.copy_count += 1
+            route = self._plan_route(worker_id, voter)
+            if route and all(route != item.route for item in ballots):
+                voter.copies.append(self._build_ballot(route=route))
+        return ballot
 
     def _end_outage(self, voter: _Voter) -> None:
         """Failures count against a voter only from when the first ballot has been cast."""

@@ -14,9 +14,10 @@ from pyroaring import BitMap
 
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.ballot import Ballot
-from headrace.coordinator.replay.election import Election, ElectionResult
+from headrace.coordinator.replay.election import MAX_VOTER_COUNT, Election, ElectionResult
 from headrace.coordinator.replay.empty_outputs import EmptyOutputCheck
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S
+from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.replay.samples import MAX_FIRST_GROUP_COUNT, RecentOutputs, Sample
 from headrace.coordinator.scheduling.concurrency import CallLimits
@@ -254,7 +255,7 @@ class Probation:
             return None
         result = election.advance(self._get_working_time)
         self._handle_tie(election.tie)
-        if result is None:
+        if result is None or not self._has_quorum(result.routes):
             if election.sample.files:  # The input of a part may yet prove fatal.
                 election.prepare_checks(self.workers)
             return None
@@ -341,7 +342,8 @@ class Probation:
             if (producer := self._producers.get(probation_id)) is None:
                 return "reject"
             is_present = self.workers.get(producer.spec.worker_id) is producer
-            if is_undecided and self._is_alone(producer, is_present=is_present):
+            is_staying = is_present and producer.spec.worker_id not in self._membership.draining
+            if is_undecided and self._is_alone(producer, is_present=is_staying):
                 continue
             if not is_present:
                 return "reject"
@@ -349,7 +351,7 @@ class Probation:
         return decision
 
     def _is_alone(self, producer: _Producer, *, is_present: bool) -> bool:
-        """One that has left must never have had a rival, since that may have left too."""
+        """One that leaves must never have had a rival, since that may have left first."""
         worker_id = producer.spec.worker_id
         for index in producer.stage_indexes:
             if any(key != worker_id for key in islice(self._list_eligible_ids(index), 2)):
@@ -360,6 +362,25 @@ class Probation:
             other.spec.worker_id != worker_id and other.stage_indexes & producer.stage_indexes
             for other in self._producers.values()
         )
+
+    def _has_quorum(self, routes: list[Route] | None = None) -> bool:
+        """If all workers of a stage drain, those that have left still count as its voters.
+
+        Otherwise the order of their exits would decide. `routes` are those that agree, and None
+        stands for all remaining workers.
+        """
+        membership = self._membership
+        for index in self._indexes:
+            draining_ids = membership.draining_by_stage[index]
+            if not draining_ids or membership.workers_by_stage[index]:
+                continue
+            producers = self._producers.values()
+            voter_ids = {item.spec.worker_id for item in producers if index in item.stage_indexes}
+            voter_count = min(len(voter_ids), MAX_VOTER_COUNT)
+            agreeing_ids = draining_ids if routes is None else {route[index] for route in routes}
+            if voter_count > 1 and 2 * len(agreeing_ids) <= voter_count:
+                return False
+        return True
 
     def _awaits_voters(self, indexes: Iterable[int]) -> bool:
         """Return whether an earlier coordinator's workers may yet rejoin one of these stages."""
@@ -386,7 +407,7 @@ class Probation:
                 self._election, self.missing_voter_counts, self._is_due = None, {}, True
 
     def _confirm_empty_outputs(self, report: ReportBundle) -> bool:
-        """Return whether another worker has found no rows either, or else most workers have."""
+        """Return whether most workers have found no rows either."""
         bundle = report.bundle
         check = self._empty_checks.get(bundle.bundle_id)
         if not (self._election or self._awaits_voters(self._indexes)):
@@ -402,7 +423,7 @@ class Probation:
             check.advance(self._get_working_time)
             if check.disputed_positions and not check.is_confirmed:
                 self._start_election(Sample(list(check.disputed_positions), {}))
-        return check is not None and check.is_confirmed
+        return check is not None and check.is_confirmed and self._has_quorum()
 
     def _elect_for_report(self, report: Report) -> None:
         """An input that has finished replaces one that has not, unless that one works as well."""
