@@ -15,6 +15,10 @@ from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
 from tests.media.test_damaged_files import overwrite_near_packet
 from tests.media.test_image_structure import decode_image, encode_image
+from tests.media.test_incomplete_files import decode_rows, truncate_recording
+from tests.media.test_output_order import encode_hevc
+from tests.media.test_read_amplification import encode_with_audio
+from tests.media.test_removed_ranges import remove_ranges
 from tests.media.test_timestamps import encode_with_late_frames, list_times
 from tests.support.expected_failures import build_xfail_param
 from tests.support.media_files import (
@@ -186,3 +190,42 @@ def test_duration_of_concatenated_recordings_is_their_sum_or_null(container_form
     duration_s = read_properties(io.BytesIO(data), DamageLog(is_tolerated=False)).duration_s
 
     assert duration_s in (None, pytest.approx(6, abs=0.2))
+
+
+@pytest.mark.xfail(reason="the packet has no length", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("container_format", ["mpegts", "hevc"])
+def test_truncated_hevc_recording_gives_no_partial_frame(container_format):
+    expected_frames, recordings = truncate_recording("libx265", container_format=container_format)
+
+    for data in recordings:
+        for row in decode_rows(VideoDecoder(), data):
+            assert any(np.array_equal(row["frame"], frame) for frame in expected_frames)
+
+
+@pytest.mark.xfail(reason="the decoder loses it", strict=True, raises=AssertionError)
+def test_truncated_mpeg2_recording_keeps_its_last_complete_frame():
+    _, recordings = truncate_recording("mpeg2video", container_format="mpeg2video")
+
+    assert len(decode_rows(VideoDecoder(), recordings[0])) == 4
+
+
+@pytest.mark.xfail(reason="it looks like a damaged keyframe", strict=True, raises=MediaError)
+def test_hevc_gop_that_ffmpeg_loses_after_a_removed_range_is_no_error():
+    # The picture order count advances by over half of its range, so it seems to step back.
+    data = remove_ranges(encode_hevc("bframes=3:scenecut=0", 260), "mp4", [(1.3, 8.1)])
+
+    assert decode_rows(VideoDecoder(), data)
+
+
+@pytest.mark.xfail(reason="each open visits all fragments", strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "decoder",
+    [AudioDecoder(), VideoDecoder(), VideoDecoder(fps=5, end_column="end")],
+    ids=["audio", "all frames", "segment"],
+)
+def test_fragmented_mp4_without_a_copy_is_read_at_most_twice(decoder):
+    stored = StoredObject(encode_with_audio("frag_keyframe+empty_moov"))
+
+    list(decoder({"data": open_version(stored), "end": 23}))
+
+    assert sum(stored.read_sizes) < 2.1 * stored.size_bytes
