@@ -13,4 +13,4 @@
 
 **Tests.** The last two in `tests/sources/test_selection.py`.
 
-An independent test of the fix found that pandas stores such a column as float64, and that filters on times and lists were still refused. Any column of only nulls is now retyped, also to those. A field of a missing struct stays refused.
+An independent test of the fix found that pandas stores such a column as float64, and that filters on times and lists were still refused. Any column of only nulls is now retyped, also to those. The columns without a type are tried alone first: retyping all at once lost the type of a struct beside them. A field of a missing struct stays refused.

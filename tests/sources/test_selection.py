@@ -285,3 +285,14 @@ def test_json_file_may_lack_the_object_whose_field_is_filtered(tmp_path):
     options = {"id_column": "id", "filter": pc.field("size", "width") == 1}
 
     assert read_ids(hr.read_manifest(f"{tmp_path}/*.jsonl", **options).source, tmp_path) == ["a"]
+
+
+def test_filter_keeps_the_types_of_other_columns_without_values(tmp_path):
+    size = pa.nulls(1, pa.struct({"width": pa.int64()}))
+    pq.write_table(pa.table({"id": ["a"], "label": [None], "size": size}), tmp_path / "a.parquet")
+    rows = pa.table({"id": ["b"], "label": ["cat"], "size": [{"width": 2}]})
+    pq.write_table(rows, tmp_path / "b.parquet")
+    expression = pc.field("label").isin(["cat"]) & (pc.field("size", "width") > 1)
+    source = hr.read_manifest(f"{tmp_path}/*.parquet", id_column="id", filter=expression).source
+
+    assert read_ids(source, tmp_path) == ["b"]

@@ -177,14 +177,17 @@ def _evaluate_with_nulls(expression: pc.Expression, rows: pa.Table) -> NDArray[n
     try:
         return evaluate_filter(expression, rows)
     except pa.ArrowException:
-        indexes = [index for index, item in enumerate(rows.columns) if item.null_count == len(rows)]
-        combinations = product(_NULL_COLUMN_TYPES, repeat=len(indexes)) if indexes else ()
-        for types in islice(combinations, len(_NULL_COLUMN_TYPES) ** 3):
-            for index, column_type in zip(indexes, types, strict=True):
-                column = pa.nulls(len(rows), column_type)
-                rows = rows.set_column(index, rows.column_names[index], column)
-            with suppress(pa.ArrowException):
-                return evaluate_filter(expression, rows)
+        untyped_indexes = [i for i, field in enumerate(rows.schema) if field.type == pa.null()]
+        # pandas stores a column without values as float64.
+        empty_indexes = [i for i, item in enumerate(rows.columns) if item.null_count == len(rows)]
+        for indexes in filter(None, (untyped_indexes, empty_indexes)):
+            combinations = product(_NULL_COLUMN_TYPES, repeat=len(indexes))
+            for types in islice(combinations, len(_NULL_COLUMN_TYPES) ** 3):
+                for index, column_type in zip(indexes, types, strict=True):
+                    column = pa.nulls(len(rows), column_type)
+                    rows = rows.set_column(index, rows.column_names[index], column)
+                with suppress(pa.ArrowException):
+                    return evaluate_filter(expression, rows)
         raise
 
 
