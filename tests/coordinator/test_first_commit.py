@@ -123,6 +123,20 @@ def test_exit_order_of_draining_workers_breaks_no_tie(worker_ids, row):
     assert not cluster.table.outputs
 
 
+def test_draining_holder_of_the_only_share_does_not_wait_for_its_successor():
+    stages = [replace(item, max_concurrency=1) if item.resources else item for item in STAGES]
+    cluster = Cluster().start_first_job("ab", stages=stages)
+    cluster.request_lease("a", 1)
+    cluster.send_message("a", control.AnnounceDrain(RUN_ID))
+    cluster.run_workers(2)
+
+    cluster.finish_inputs("a")
+    cluster.send_message("a", control.RequestExit(RUN_ID))
+    cluster.run_workers(5)
+
+    assert cluster.take_messages("a", control.AllowExit)
+
+
 def test_draining_worker_of_a_later_stage_is_compared():
     cluster = Cluster()
     cluster.connect_worker("d", resources={})
@@ -381,6 +395,19 @@ def test_majority_confirms_an_empty_output_that_a_differing_worker_disputes():
 
     assert cluster.replay_counts["x"]
     assert len(cluster.table.outputs) == 6
+
+
+@pytest.mark.xfail(strict=True, reason="every selected voter must answer", raises=AssertionError)
+def test_hanging_worker_does_not_delay_the_empty_outputs_of_others():
+    cluster = Cluster().start_first_job("abcde")
+    cluster.compute_row = lambda *_: None
+    cluster.hanging_ids.add("e")
+
+    for worker_id in "abcd":
+        cluster.finish_input(worker_id, row=None)
+    cluster.run_workers(40)
+
+    assert len(cluster.table.outputs) == 4
 
 
 def test_worker_that_drops_all_rows_commits_no_output():

@@ -16,7 +16,7 @@ from headrace.storage.reader import open_version
 from tests.media.test_damaged_files import overwrite_near_packet
 from tests.media.test_image_structure import decode_image, encode_image
 from tests.media.test_incomplete_files import decode_rows, truncate_recording
-from tests.media.test_output_order import encode_hevc
+from tests.media.test_output_order import encode_hevc, list_frames
 from tests.media.test_read_amplification import encode_with_audio
 from tests.media.test_removed_ranges import remove_ranges
 from tests.media.test_timestamps import encode_with_late_frames, list_times
@@ -229,3 +229,13 @@ def test_fragmented_mp4_without_a_copy_is_read_at_most_twice(decoder):
     list(decoder({"data": open_version(stored), "end": 23}))
 
     assert sum(stored.read_sizes) < 2.1 * stored.size_bytes
+
+
+@pytest.mark.xfail(reason="FFmpeg reports no error", strict=True, raises=AssertionError)
+def test_hevc_has_only_frames_of_its_source_after_a_removed_range():
+    original = encode_hevc("bframes=3:scenecut=0", 400)
+    expected_frames = {frame.tobytes() for frame in list_frames(original).values()}
+
+    with contextlib.suppress(MediaError):
+        frames = list_frames(remove_ranges(original, "mp4", [(3.56, 13.96)]))
+        assert all(frame.tobytes() in expected_frames for frame in frames.values())

@@ -390,13 +390,14 @@ class Probation:
         )
 
     def _list_eligible_ids(self, index: int) -> Iterator[str]:
-        limits, membership = self._limits, self._membership
+        limits, draining_ids = self._limits, self._membership.draining_by_stage[index]
+        # A draining worker keeps its share until its exit, which would wait for the successor.
+        is_share_held = any(limits.has_share(key, index) for key in draining_ids)
         return (
             key
-            for key in chain(
-                membership.workers_by_stage[index], membership.draining_by_stage[index]
-            )
-            if limits.has_share(key, index) or limits.awaits_share(key, index)
+            for key in chain(self._membership.workers_by_stage[index], draining_ids)
+            if limits.has_share(key, index)
+            or (limits.awaits_share(key, index) and not is_share_held)
         )
 
     def _record_reference(self, report: Report) -> None:
