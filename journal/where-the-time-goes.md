@@ -167,3 +167,89 @@ All 4.1 million rows and 44 error entries were right, and only those two inputs'
 - An idle supervisor takes 2.7 to 3.2% of a core.
 
 **The limit is too generous.** The job's decoders used 99.1 and 99.5% of the bare decoders' CPU time, although they computed 3.5% more rows. The bare decoders ran for only a few seconds in new processes.
+
+### The fourth table
+
+Commit 4c6e20a1 on 96 machines of 8 cores, seeds 5451 and 5452, one run each. Two questions needed them again: whether the fixes remove the tail, and what preemption costs.
+The benchmark has changed: the bare decoders warm up, and the models open their logs once instead of in each call. The speeds ranged from 0.80 to 1.33 of the median.
+
+| | 384 workers of 2 cores | 96 workers of 8 cores |
+|---|---|---|
+| Recordings; hours; the longest | 2,133; 284; 2.5 h | 2,173; 282; 5 h |
+| **Time; limit** | **185 s; 154 s** (1.20 times) | **166 s; 149 s** (1.11 times) |
+| *Phases: half of the machines; 90%; the last* | | |
+| First frame decoded | 3.8; 4.2; 4.6 s | 3.3; 3.8; 3.9 s |
+| Three quarters of the cores decode | 5.4; 5.9; 8.7 s | 4.8; 5.4; 9.2 s |
+| Decoding ends | 175; 177; 180 s | 159; 162; 163 s |
+| The first commit; the **long tail** to the last | 21 s; **8 s** | 49 s; **4 s** |
+| *Range of an input, 3.3 MB on average: median; slowest 1%* | 52; 67 ms | 52; 62 ms |
+| *Core time up to the 90%, and in parentheses from 23 to about 120 s* | | |
+| Computing: decoders | 88.4% (94.0) | 90.9% (95.9) |
+| Models; supervisors; the benchmark itself | 1.0; 1.7; 0.4% (0.8; 1.2; 0.4) | 0.5; 0.8; 0.3% (0.5; 0.6; 0.3) |
+| Sending: the tunnels, writers, fetch, and the kernel outside these processes | 1.7% (1.4) | 1.0% (0.9) |
+| On disk; taken by the hosts' other tenants | 0.0; 1.8% (1.6) | 0.0; 1.4% (1.2) |
+| Waiting for the job to start; for parts, models or inputs; with no work left | 1.5; 2.6 (0.6); 0.9% | 1.8; 1.8 (0.7); 1.6% |
+| Bytes read; rows computed | 1.104; 1.033 times | 1.057; 1.014 times |
+| *Why the last were last:* more work, at ordinary speeds | Parts of recordings of 28 to 74 minutes | Of 10 and 56 minutes |
+| **Steady goodput** without faults | **0.962** | **0.975** |
+| *A second run loses a machine every 3 s, 39 in all, every other with a notice, and replaces it after 30 s* | | |
+| Time; bytes read; rows computed | 208 s; 1.135; 1.059 times | 205 s; 1.183; 1.142 times |
+| Steady goodput; machine-seconds per loss | 0.879; 23 | 0.825; **42** |
+| **Projected goodput** | **0.939** | **0.949** |
+| The same with the job's own decoders as the reference | 0.895 | 0.925 |
+
+Every row and error entry of all four runs was right, about 4.1 million rows each. The steady goodput is the bare time of the valid rows that reached the first model between 15 and 80% of the limit, over the paid time.
+A row that was computed n times counts 1/n each time.
+
+**The projection meets 0.93 only with this reference, which is still too generous.** A goodput of 0.962 exceeds the 94.8% of the cores that decoders and models had.
+The bare decoders open a new segment every 10 s of video, which probably explains it. The last row is the other extreme: that share, divided by the whole job's ratio of computed rows, so the other tenants and the tunnels count against the engine.
+No job ran for 20 minutes, none had an input that crashes or hangs, and the inputs did not cross the network.
+
+| What stands in the way | Measurement | What would remove it |
+|---|---|---|
+| Damaged inputs are decoded about three times | They caused 1.1 and 2.2% of the bytes beyond their own size. Two long ones were read 2.4 and 2.7 times, until 170 and 176 s | Confirming a failure with only its part, also on another worker |
+| A loss of a wide worker | 42 s against the target of 30, and 14% more rows. Not traced; its first commit comes only after 49 s | |
+| Parts in the tail | Valid inputs that ended after 140 s were read 1.11 times, and the others 1.02 to 1.09 times | Sharing a recording's index among the workers |
+| The comparison of a new table's workers | One recording of 12 minutes was read 63 times until 39 s, which is 2% of the narrow job's bytes | Nothing that matters for a day's job |
+| Partitions are reported without a fault | Three times on 384 workers, which repeated 6 inputs; never on 96. The [fix of one race](bugs/release-beside-closing-link.md) did not end them | The cause is not established |
+
+### Beside a second job
+
+One worker of 6 cores ran `benchmarks.archive --minutes-per-core 7` at ea4dc12f, in turn alone and while bare decoders filled 24 other cores of the machine.
+
+| Three seeds | Alone | Beside them |
+|---|---|---|
+| Time, s | 47.7, 48.3, 59.4 | 63.1, 61.7, 82.4 |
+| The interleaved bare decoders, core-seconds | 243, 253, 308 | 322, 311, 415 |
+| Efficiency | 0.850, 0.872, 0.865 | 0.850, 0.840, 0.839 |
+
+**The host causes the drop.** The job takes 28 to 39% longer, the bare decoders 23 to 35%, and the job's decoders keep 85 to 86% of the cores.
+
+### Against earlier releases
+
+`weekly` ran in turn, from an external harness. The archive ran side by side on 3 × 2 cores each, with `--minutes-per-core 6 --mean-minutes 4` and both models in one chain, on a contended host. No run had a wrong row.
+
+| Three seeds | 27de1f1 | ab58ba4 | 4c6e20a1 | 4c6e20a1 with two tables |
+|---|---|---|---|---|
+| `weekly`, efficiency | 0.957, 0.965, 0.967 | 0.948, 0.966, 0.968 | 0.947, 0.963, 0.965 | |
+| Archive, efficiency | 0.365, 0.348, and one run cut off at 200 s | 0.811, 0.785, 0.768 | 0.812, 0.769, 0.824 | 0.736, 0.728, 0.763 |
+| Archive, bytes read | 1.15, 1.34 | 1.09, 1.03, 1.06 | 1.14, 1.11, 1.21 | 1.24, 1.17, 1.21 |
+
+A job of a minute is as fast as at ab58ba4, but reads 5 to 15% more. Two tables cost it 4 to 8 points; that was not traced.
+
+## Where the time of `weekly` goes
+
+`python -m benchmarks weekly` on 16 idle cores, in seconds of the mean model slot. The two commits had other seeds and machines. The target of 0.985 leaves 0.7 s.
+
+| | 7512a3c6 | 4c6e20a1 |
+|---|---|---|
+| Efficiency | 0.944, 0.952, 0.964 | 0.959, 0.960, 0.954 |
+| Until the first call | 1.13, 1.13, 0.96 | 0.84, 0.82, 0.86 |
+| Rows that the order probe and the workers' comparison repeat | 0.38, 0.32, 0.32 | 0.40, 0.48, 0.35 |
+| Calls that take longer than their CPU time | 0.39, 0.27, 0.24 | 0.31, 0.24, 0.29 |
+| Idle slots between the first and the last call | 0.39, 0.26, 0.23 | 0.25, 0.21, 0.56 |
+| After the last call | 0.23, 0.18, 0.16 | 0.23, 0.19, 0.25 |
+
+Half of the start was the client's: 540 ms of CPU time on a Xeon, for fingerprints and for an archive of 714 local source files. Listing those with `os.walk` and scanning only lines with `import` saves 50 ms, and compression level 1 saves 33 ms.
+That explains a third of the shorter start. A full garbage collection takes 75 ms more, but postponing it would change a setting of the user's process.
+**The target is out of reach with these checks:** the repeated rows and the slower calls alone take the 0.7 s.

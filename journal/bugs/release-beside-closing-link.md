@@ -10,3 +10,5 @@ If the owner had just granted credit on the first, it expected their last rows t
 **Rejected.** Keeping a link that has unanswered offers: a peer whose model is the limit may never answer, and links would accumulate.
 
 **Test.** `test_attempt_is_released_only_after_an_unused_link_to_its_owner_has_closed` in `tests/worker/test_links.py`.
+
+**It was not the cause, or not the only one.** With this fix, [384 workers](../where-the-time-goes.md#the-fourth-table) reported three such partitions. The known issue remains.
