@@ -23,3 +23,8 @@ Parts of 30 MB that fail at 8% after their second row still took 203 attempts. T
 
 **Tests.** `test_transient_error_repeats_only_its_call` in `tests/end_to_end/test_split.py`, `test_input_whose_attempts_each_store_a_part_gets_no_entry` in `tests/coordinator/test_long_inputs.py`,
 `tests/worker/test_failed_parts.py`, and `test_failed_attempt_stores_its_whole_parts_before_they_are_due` in `tests/table/test_stored_parts.py`.
+
+## Still open: crashes on several workers
+
+An independent test of the fix ran one input of 300 parts, of whose calls 5% crash, on three workers under load. Of 14 first jobs, 6 committed it, 3 gave it an entry and 5 had not ended after a minute.
+On a table with rows, 2 of 13 gave an entry after 6 attempts, although parts were stored. Before the fix, 5 of 5 first jobs gave an entry. The cause was not found.
