@@ -125,6 +125,27 @@ def test_shared_mapping_is_charged_once_until_unmapped(supervisor, executor, is_
     supervisor.wait_until(lambda: executor.measure_heap() == approximate_size(idle_bytes))
 
 
+@pytest.mark.parametrize("flags", [0, pytest.param(0o10000, id="SHM_RDONLY")])
+def test_system_v_segment_is_requested_and_charged_until_detached(supervisor, executor, flags):
+    def attach_segment():
+        segment_id = call_libc("shmget", 0, 100 * MIB, 0o600)
+        attach = ctypes.CDLL(None).shmat
+        attach.restype = ctypes.c_void_p
+        address = attach(segment_id, None, flags)
+        call_libc("shmctl", segment_id, 0, 0)  # IPC_RMID frees it once it is detached.
+        return address
+
+    idle_bytes = executor.measure_heap()
+    address = supervisor.call_function(executor, attach_segment)
+
+    assert supervisor.get_large_request_sizes() == [100 * MIB]
+    for _ in range(20):
+        assert executor.measure_heap() == approximate_size(idle_bytes + 100 * MIB)
+        supervisor.run(asyncio.sleep(0.01))
+    supervisor.call_function(executor, call_libc, "shmdt", address)
+    supervisor.wait_until(lambda: executor.measure_heap() == approximate_size(idle_bytes))
+
+
 def test_unmapped_memfd_and_tmpfs_file_are_charged(supervisor, executor):
     def write_files():
         files = [open(create_memfd("test"), "wb"), tempfile.TemporaryFile(dir="/dev/shm")]  # noqa: SIM115

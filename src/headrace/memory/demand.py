@@ -9,6 +9,7 @@ from headrace.memory.procfs import (
     count_data_bytes,
     read_descriptor,
     read_mappings_from,
+    read_segment_size,
     read_thread_stat,
 )
 from headrace.memory.tmpfs import is_tmpfs_creation
@@ -54,6 +55,8 @@ def compute_demand(
             released_bytes = 0 if arguments[3] & _MREMAP_DONTUNMAP else length
             growth_bytes = _round_to_pages(arguments[2]) - released_bytes
             return _classify_remap(thread_id, address, growth_bytes), growth_bytes
+        case Syscall.SHMAT:  # Even a read allocates these pages.
+            return DemandKind.SHARED, _round_to_pages(read_segment_size(arguments[0]))
         case Syscall.MPROTECT | Syscall.PKEY_MPROTECT:
             return DemandKind.PRIVATE, _compute_range_growth(thread_id, address, length)
         case _:

@@ -46,6 +46,7 @@ class Syscall(enum.Enum):
     RENAMEAT = (264, 38)
     RENAMEAT2 = (316, 276)
     SECCOMP = (317, 277)
+    SHMAT = (30, 196)
     SIGACTION = (13, 134)
 
 
@@ -136,6 +137,7 @@ def build_filter(architecture: Architecture, *, observes_files: bool = False) ->
         Syscall.BRK: [_NOTIFY],
         Syscall.MMAP: [_NOTIFY],
         Syscall.MREMAP: [_NOTIFY],
+        Syscall.SHMAT: [_NOTIFY],
         Syscall.MPROTECT: notify_if_set(2, mmap.PROT_WRITE),
         Syscall.PKEY_MPROTECT: notify_if_set(2, mmap.PROT_WRITE),
         Syscall.MEMFD_CREATE: [_NOTIFY],

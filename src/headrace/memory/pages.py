@@ -33,6 +33,8 @@ _MODIFIED_DIGITS = bytes(b"01"[flags & 0xC0 > 0 and not flags & 0x20] for flags 
 # An inaccessible mapping of this size is assumed to be an empty reservation of addresses.
 _RESERVATION_BYTES = GIB
 _RESCAN_THRESHOLD_BYTES = MIB
+# Shared anonymous mappings and System V segments.
+_ANONYMOUS_PATHS = (b"/dev/zero", b"/SYSV")
 
 
 @dataclasses.dataclass
@@ -69,7 +71,7 @@ def scan_pages(pid: int, status: MemoryStatus, tmpfs_devices: set[int]) -> PageS
         is_tmpfs = mapping.device in tmpfs_devices
         if mapping.is_data or is_reservation:
             continue
-        if is_tmpfs and (b"w" in mapping.permissions or mapping.path.startswith(b"/dev/zero")):
+        if is_tmpfs and (b"w" in mapping.permissions or mapping.path.startswith(_ANONYMOUS_PATHS)):
             scan.shared_bytes[mapping.device, mapping.inode] += mapping.size_bytes
         else:
             scan.has_tmpfs_pages |= is_tmpfs

@@ -78,6 +78,19 @@ def read_file(path: str) -> bytes:
         os.close(fd)
 
 
+def read_working_directory() -> str:
+    """Replace `os.getcwd`, which raises once the directory is deleted, as by a deployment."""
+    try:
+        return os.getcwd()
+    except FileNotFoundError:
+        return os.readlink("/proc/self/cwd")
+
+
+def make_absolute(path: str) -> str:
+    """Replace `os.path.abspath`, for the same reason."""
+    return os.path.normpath(os.path.join(read_working_directory(), path))
+
+
 def parse_stat(text: bytes) -> TaskStat:
     fields = text.rpartition(b")")[2].split()
     ticks = [int(field) for field in fields[11:15]]
@@ -224,6 +237,12 @@ def read_descriptor(pid: int, fd: int) -> tuple[int, int, bytes]:
     fields = _DESCRIPTOR_PATTERN.findall(read_file(f"/proc/{pid}/fdinfo/{fd}"))
     path = os.readlink(f"/proc/{pid}/fd/{fd}".encode())
     return _read_tmpfs_mounts().get(int(fields[0]), 0), int(fields[1]), path
+
+
+def read_segment_size(segment_id: int) -> int:
+    """Return the bytes of a System V shared memory segment, or 0 if it does not exist."""
+    rows = map(bytes.split, read_file("/proc/sysvipc/shm").splitlines()[1:])
+    return next((int(row[3]) for row in rows if int(row[1]) == segment_id), 0)
 
 
 def read_tmpfs_devices() -> set[int]:
