@@ -170,6 +170,17 @@ def test_dead_fork_server_is_restarted(supervisor, executor):
     supervisor.wait_until(lambda: has_exited(daemon_pid))
 
 
+def test_paused_fork_server_reports_exits_and_starts_executors(supervisor, executor):
+    server = psutil.Process(executor.pid).parent()
+
+    server.suspend()
+    executor.kill()
+
+    assert supervisor.run(executor.wait()) == -signal.SIGKILL
+    server.suspend()
+    assert supervisor.call_function(supervisor.start_executor(), os.getppid) == server.pid
+
+
 def test_executors_of_a_dead_fork_server_share_one_search_for_orphans(supervisor, monkeypatch):
     find_processes = Mock(wraps=launcher.find_processes_with_variable)
     monkeypatch.setattr(launcher, "find_processes_with_variable", find_processes)

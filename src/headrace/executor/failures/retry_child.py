@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 from collections.abc import Hashable
+from contextlib import suppress
 from multiprocessing.connection import Connection
 from typing import NamedTuple
 
@@ -78,7 +79,8 @@ def serve_parent() -> None:
     install_alarm_hook()
     directory, sys.path[:], stage = load_values(connection.recv_bytes())
     exempt_imports()
-    os.chdir(directory)
+    with suppress(FileNotFoundError):  # It has been deleted.
+        os.chdir(directory)
     call_id = 0
     capture_subprocess_stderr(lambda: str(call_id))
     chain = StageChain([stage])

@@ -20,6 +20,7 @@ from headrace.executor.failures import retry_child
 from headrace.executor.failures.retry_child import CallFailure, Reply
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.stages import Rows
+from headrace.memory.procfs import read_working_directory
 from headrace.protocol.messages.executor import MIN_CONSTRUCTION_TIMEOUT_S
 from headrace.protocol.status_cell import BACKOFF
 from headrace.units import KIB
@@ -113,7 +114,7 @@ class RetryProcess:
         self._stage_offset = stage_offset
         self._stage = context.config.stages[stage_offset]
         self._environment = dict(os.environ)
-        self._start_message = (os.getcwd(), list(sys.path), self._stage)
+        self._start_message = (read_working_directory(), list(sys.path), self._stage)
         self._child: _Child | None = None
         self._has_failed_to_start = False
         # The latest error that was the first one of a child, and the keys of all such errors.

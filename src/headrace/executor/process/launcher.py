@@ -198,6 +198,10 @@ class ForkServer:
                 self._server.kill()
             self._control.close()
 
+    def kill_server(self) -> None:
+        """Kill a server that does not respond. The kernel then kills its executors."""
+        self._server.kill()
+
     def _replace_server(self, interpreter: str) -> None:
         """The budget has room for one server, so the previous one exits first."""
         self._interpreter = interpreter
@@ -238,7 +242,8 @@ class ForkServer:
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
             remote_control.close()
-        threading.Thread(target=self._server.wait, name="fork-server-reaper", daemon=True).start()
+        watch_server = partial(_resume_until_exit, self._server)
+        threading.Thread(target=watch_server, name="fork-server-reaper", daemon=True).start()
         self._monitor.fork_server_pid = self._server.pid
 
     async def _receive_ready(self) -> None:
@@ -277,6 +282,15 @@ class ForkServer:
         (pid,) = START_PACKET.unpack(packet)
         listener = GateListener(fds[0]) if self.is_gated else None
         return ExecutorProcess(pid, listener, self._monitor, channel, status, self._kill_orphans)
+
+
+def _resume_until_exit(server: subprocess.Popen[bytes]) -> None:
+    """Reap `server`. While a signal has stopped it, no executor can start or report its exit."""
+    flags = os.WEXITED | os.WSTOPPED | os.WNOWAIT
+    with contextlib.suppress(ChildProcessError):  # Another thread has reaped it.
+        while (event := os.waitid(os.P_PID, server.pid, flags)) and event.si_code == os.CLD_STOPPED:
+            server.send_signal(signal.SIGCONT)
+    server.wait()
 
 
 def _kill_server_descendants(server_id: str) -> None:

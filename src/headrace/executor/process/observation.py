@@ -16,6 +16,7 @@ from typing import Any, BinaryIO, Literal
 
 from headrace.executor.process.code_references import take_digests
 from headrace.memory.gate import PROBE_FLAG, UNOBSERVED_FLAGS
+from headrace.memory.procfs import read_working_directory
 from headrace.protocol.messages.executor import ConstructionOpens, FileOpened, ModulesImported
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.status_cell import StatusCell
@@ -250,7 +251,7 @@ def report_opens(
         is_virtual = os.fsdecode(path).startswith("/proc/")
         if not is_virtual and flags & UNOBSERVED_FLAGS != UNOBSERVED_FLAGS:
             current = status.read_status()
-            directory = b"" if os.path.isabs(path) else os.getcwdb()
+            directory = b"" if os.path.isabs(path) else os.fsencode(read_working_directory())
             send_message(
                 FileOpened(
                     directory, os.fsencode(path), flags, current.activity, current.attempt_id

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from headrace.memory.opens import OpenCall
+from headrace.memory.procfs import read_working_directory
 from headrace.protocol.messages.executor import ModulesImported
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.observation import (
@@ -73,7 +74,7 @@ class ExecutorObserver:
             for index, stage in self._stages.items()
         }
         self._user_indexes = [key for key, stage in self._stages.items() if stage.observes_files]
-        self._directory = os.getcwdb()
+        self._directory = os.fsencode(read_working_directory())
         # By stage index and normal path: what the constructors have read, and have written.
         self._loaded_files: dict[tuple[int, str], _LoadedFile] = {}
         self._written_files: dict[tuple[int, str], OpenedFile] = {}

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
+from headrace.memory.procfs import make_absolute
 from headrace.worker.observation.libraries import list_package_paths
 
 # These have no stable content, or another meaning in each process.
@@ -73,7 +74,7 @@ def list_exempt_paths(scratch_directory: Path) -> list[str]:
         *filter(None, [os.environ.get("XDG_CONFIG_HOME")]),
         *_list_state_paths(),
     ]
-    return [resolve(path) for path in paths for resolve in (os.path.abspath, os.path.realpath)]
+    return [item for path in map(make_absolute, paths) for item in (path, os.path.realpath(path))]
 
 
 def was_observed(path: str) -> bool:
@@ -81,13 +82,13 @@ def was_observed(path: str) -> bool:
     roots = list(map(os.environ.get, ("MPLCONFIGDIR", "TORCH_EXTENSIONS_DIR", "XDG_CONFIG_HOME")))
     if cache := os.environ.get("XDG_CACHE_HOME"):
         roots += (f"{cache}/{name}" for name in _CACHE_NAMES)
-    prefixes = tuple(f"{os.path.abspath(root)}/" for root in roots if root)
+    prefixes = tuple(f"{make_absolute(root)}/" for root in roots if root)
     return path.startswith(prefixes) or "/.cache/huggingface/download/" in path
 
 
 def is_machine_state(path: str) -> bool:
     """Return whether an exempt file differs between machines by design. It blocks."""
-    prefixes = tuple(f"{os.path.abspath(item)}/" for item in _list_state_paths())
+    prefixes = tuple(f"{make_absolute(item)}/" for item in _list_state_paths())
     return f"{path}/".startswith(prefixes) or bool(_STATE_PATTERN.search(path))
 
 

@@ -12,6 +12,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from headrace.memory.procfs import make_absolute
 from headrace.protocol.messages.control import ReportObservations, StartRun, UpdateObservations
 from headrace.protocol.messages.observation import (
     GATE_CONSTRUCTION,
@@ -424,7 +425,7 @@ class RunObserver:
 
     async def _read_vote(self, query: Observation) -> str | None:
         """A stage here may yet download a file that is missing, or delete one that is new."""
-        stamp = await self.files.read_stamp(path := os.path.abspath(query.name))
+        stamp = await self.files.read_stamp(path := make_absolute(query.name))
         if not stamp:
             return query.value if query.value == MISSING_VALUE else None
         if (query.value == MISSING_VALUE or not stamp.size_bytes) and self.is_written_in_run(stamp):

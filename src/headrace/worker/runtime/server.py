@@ -58,6 +58,8 @@ logger = logging.getLogger(__name__)
 _IDLE_REPORT_INTERVAL_S = 1.0
 # The end of the drain timeout, in which the executors stop and the scratch files are deleted.
 _EXIT_S = 1.0
+# A process that is frozen, traced or in uninterruptible sleep delays the exit by this long at most.
+_KILL_TIMEOUT_S = 5.0
 # After the grace period of a move to another job, finished inputs get this long to be committed.
 _MOVE_COMMIT_TIMEOUT_S = 4.0
 
@@ -157,8 +159,13 @@ class _WorkerServer:
                 task.cancel()
             if self._connection is not None:
                 self._connection.close()
-            await self._stop_run()
-            await self._environments.reset_activation()
+            try:
+                async with asyncio.timeout(_KILL_TIMEOUT_S):
+                    await self._stop_run()
+                    await self._environments.reset_activation()
+            except TimeoutError:
+                logger.warning("exiting, although a killed executor has not been reaped")
+                forker.kill_server()
             done.pop().result()
 
     def handle_message(self, connection: Connection, message: _Message) -> None:
