@@ -8,8 +8,11 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.commit.queue import CommitQueue
+from headrace.coordinator.commit.type_conflicts import MIN_EARLY_CHECK_COUNT
 from headrace.coordinator.growth.scan_leases import MAX_OPEN_S, SILENCE_TIMEOUT_S
+from headrace.coordinator.growth.source_sample import SAMPLE_TASK_COUNT
 from headrace.protocol.messages import control
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.requests import CancelJob
 from headrace.protocol.messages.scan import (
     ScanFailure,
@@ -18,6 +21,7 @@ from headrace.protocol.messages.scan import (
     compute_range_size,
     compute_scan_window,
 )
+from headrace.table.delta.actions import build_schema_string
 from headrace.units import MIB
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness
 
@@ -331,3 +335,123 @@ def test_each_range_is_appended_and_committed_once_under_random_faults(seed):
     assert cluster.get_status().state == "succeeded"
     assert set(Counter(cluster.origins).values()) == {RANGE_INPUT_COUNT}
     assert cluster.table.outputs == BitMap(range(RANGE_INPUT_COUNT * sum(range_counts)))
+
+
+EXPIRED_TOKEN = ScanFailure("the token has expired", outage_timeout_s=OUTAGE_TIMEOUT_S)
+
+
+def run_until_end(cluster, process_inputs, select_outcome=lambda task: "result", worker_ids="a"):
+    """Return the scanned tasks. `process_inputs` takes a worker and the positions that it holds."""
+    tasks = []
+    while not cluster.get_status().has_ended:
+        assert cluster.time_s < 2 * OUTAGE_TIMEOUT_S
+        for worker_id in worker_ids:
+            for grant in cluster.request_scans(worker_id):
+                tasks.append(grant.task)
+                cluster.report_scan(worker_id, grant, select_outcome(grant.task))
+            if positions := cluster.held[worker_id].copy():
+                process_inputs(worker_id, positions)
+        cluster.advance_time(0.5, step_s=0.5)
+    return tasks
+
+
+@pytest.mark.parametrize("worker_ids", ["a", "abc"])
+@pytest.mark.parametrize(("start_s", "duration_s"), [(0, 12), (2, 4), (2, OUTAGE_TIMEOUT_S - 20)])
+def test_scans_outlast_an_expired_token(worker_ids, start_s, duration_s):
+    cluster = GrowingHarness([2] * 200, worker_ids)
+    refused_tasks = []
+
+    def select_outcome(task):
+        if not start_s <= cluster.time_s < start_s + duration_s:
+            return "result"
+        refused_tasks.append(task)
+        return EXPIRED_TOKEN
+
+    run_until_end(cluster, cluster.report_bundle, select_outcome, worker_ids)
+
+    assert (cluster.get_status().state, len(cluster.table.outputs)) == ("succeeded", 4000)
+    assert 0 < len(set(refused_tasks)) <= 8 * len(worker_ids)
+
+
+@pytest.mark.parametrize(
+    ("first_uri", "timeout_s"), [("0", MIN_OUTAGE_TIMEOUT_S), ("1", OUTAGE_TIMEOUT_S)]
+)
+def test_store_that_keeps_refusing_a_scan_fails_the_job(first_uri, timeout_s):
+    cluster = GrowingHarness([1, 1])
+    messages = set()
+
+    def select_outcome(task):
+        messages.add(cluster.get_status().message)
+        return EXPIRED_TOKEN if task.uri >= first_uri else "result"
+
+    run_until_end(cluster, cluster.report_bundle, select_outcome)
+
+    status = cluster.get_status()
+    assert (status.state, status.message) == ("failed", EXPIRED_TOKEN.message)
+    assert timeout_s <= cluster.time_s < timeout_s + 15
+    assert f"waiting for the store: {EXPIRED_TOKEN.message}" in messages
+
+
+def run_invalid_inputs(range_counts, is_invalid, **job_options):
+    """`is_invalid` takes the indexes of an input's object and range."""
+    cluster = GrowingHarness(range_counts, **job_options)
+
+    def process_inputs(worker_id, positions):
+        invalid = BitMap(item for item in positions if is_invalid(*cluster.origins[item]))
+        for position in invalid & cluster.held[worker_id]:
+            cluster.report_failure(worker_id, position)
+        if valid := (positions - invalid) & cluster.held[worker_id]:
+            cluster.report_bundle(worker_id, valid)
+
+    return cluster, run_until_end(cluster, process_inputs)
+
+
+@pytest.mark.parametrize(
+    ("range_counts", "is_invalid", "error_count"),
+    [
+        ([5] * 10, lambda object_index, _: object_index < 3, 150),
+        ([1] * 100, lambda object_index, _: object_index < 90, 900),
+        ([40], lambda _, range_index: range_index < 20, 200),
+    ],
+)
+def test_invalid_inputs_of_the_first_objects_get_entries(range_counts, is_invalid, error_count):
+    cluster, _ = run_invalid_inputs(range_counts, is_invalid)
+
+    status = cluster.get_status()
+    assert (status.state, status.error_count) == ("succeeded", error_count), status.message
+    assert status.committed_count == RANGE_INPUT_COUNT * sum(range_counts) - error_count
+
+
+@pytest.mark.parametrize("limit", [None, 15, 500])
+@pytest.mark.parametrize("range_counts", [[1], [1000], [10] * 1000], ids=len)
+def test_broken_stage_fails_the_job_after_a_bounded_sample(range_counts, limit):
+    cluster, tasks = run_invalid_inputs(range_counts, lambda *_: True, limit=limit)
+
+    assert "has not succeeded for any input" in cluster.get_status().message
+    assert len(tasks) <= 2 * SAMPLE_TASK_COUNT and not cluster.table.errors
+    assert limit is None or all(int(task.uri) < 5 for task in tasks)
+
+
+@pytest.mark.parametrize(("text_count", "is_early"), [(150, False), (500, True)])
+def test_types_are_checked_early_only_if_the_other_objects_conflict_too(
+    monkeypatch, text_count, is_early
+):
+    cluster, input_counts = GrowingHarness([1] * 500), []
+    long_schema, text_schema = (build_schema_string({"x": name}) for name in ("long", "string"))
+    apply_commit = cluster.table.apply_commit
+
+    def record_commit(commit):
+        if commit.type_check:
+            input_counts.append(len(cluster.origins))
+        apply_commit(commit)
+
+    def process_inputs(worker_id, positions):
+        texts = BitMap(item for item in positions if 0 < cluster.origins[item][0] <= text_count)
+        for selected, schema in [(positions - texts, long_schema), (texts, text_schema)]:
+            if selected:
+                cluster.report_bundle(worker_id, selected, schema, has_exact_schema=True)
+
+    monkeypatch.setattr(cluster.table, "apply_commit", record_commit)
+    run_until_end(cluster, process_inputs)
+
+    assert input_counts[0] < 2 * MIN_EARLY_CHECK_COUNT if is_early else input_counts == [5000]

@@ -1,5 +1,6 @@
 """Jobs whose workers index WebDataset shards while they run."""
 
+import shutil
 import zlib
 from contextlib import closing
 
@@ -162,3 +163,22 @@ def test_limit_and_take_use_the_first_samples(run_job, tmp_path, table_path):
 
     assert [row["input_id"] for row in rows] == list(checksums)[:25]
     assert read_checksums(table_path).keys() == set(list(checksums)[:25])
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_missing_file_of_a_shard_without_an_index_is_recomputed(
+    run_job, tmp_path, table_path, is_changed
+):
+    checksums = {}
+    for name in ("a.tar", "b.tar"):
+        checksums |= write_shard(str(tmp_path), name, {"0.bin": b"old"})
+        run_job()
+    for path in max(table_path.glob("_data/*")).iterdir():
+        path.unlink()
+    if is_changed:
+        checksums |= write_shard(str(tmp_path), "b.tar", {"0.bin": b"changed"})
+    else:
+        shutil.rmtree(table_path / "_headrace" / "shard-indexes")
+
+    assert run_job().committed_count == 1
+    assert read_checksums(table_path) == checksums

@@ -1,5 +1,6 @@
 """Scanning shards in ranges, the cache of their bytes, and appending their samples."""
 
+import gzip
 import pickle
 import zlib
 from contextlib import closing
@@ -8,6 +9,7 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.errors import ManifestError
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.scan import ScanFailure, ScanTask
 from headrace.protocol.messages.source import WebDatasetSource
 from headrace.sources import cached_shards, webdataset
@@ -21,6 +23,7 @@ from headrace.storage.range_cache import RangeCache
 from headrace.storage.store import open_store
 from headrace.table.commit.records import decode_object, encode_object
 from headrace.units import GIB, KIB, MIB
+from tests.support.http_server import LoopbackServer
 from tests.support.manifests import read_unique_rows
 from tests.support.shards import RangeServer, build_shard, compute_checksums, draw_members
 
@@ -202,3 +205,48 @@ def test_only_shards_without_a_current_stored_index_are_scanned_again(tmp_path, 
     open_store(s3_uri).put("2.tar", build_shard(draw_members(6, KIB)))
     rows, task_count = scan_table()
     assert (len(rows), task_count) == (16, 1)
+
+
+@pytest.mark.parametrize("keeps_data", [False, True])
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_shard_whose_headers_omit_its_size_is_read(tmp_path, cache, is_chunked, keeps_data):
+    members = draw_members(100, 80 * KIB)
+    shard = build_shard(members)
+    body = shard if is_chunked else gzip.compress(shard, 1)
+
+    def send_shard(request):
+        request.send_response(200)
+        request.send_header("ETag", '"1"')
+        if is_chunked:
+            request.send_header("Transfer-Encoding", "chunked")
+        else:
+            request.send_header("Content-Encoding", "gzip")
+            request.send_header("Content-Length", str(len(body)))
+        request.end_headers()
+        request.wfile.write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), body) if is_chunked else body)
+
+    with closing(LoopbackServer(send_shard)) as server:
+        uri = f"{server.endpoint}/a.tar"
+        rows, _ = scan_rows([uri], cache, tmp_path, keeps_data=keeps_data)
+
+        assert rows == read_unique_rows(WebDatasetSource([uri]), tmp_path)
+        assert load_checksums(rows) == compute_checksums(members, uri)
+
+
+def test_failure_is_an_outage_unless_the_shard_has_never_existed(tmp_path, cache):
+    def get_timeout(task):
+        return ShardScanner(cache, BUDGET_BYTES).run_task(task, keeps_data=True).outage_timeout_s
+
+    (tmp_path / "other.tar").touch()
+    assert get_timeout(ScanTask(f"{tmp_path}/a.tar", version=(1, "1"))) == OUTAGE_TIMEOUT_S
+    assert get_timeout(ScanTask(f"{tmp_path}/mount/a.tar", version=(1, "1"))) == OUTAGE_TIMEOUT_S
+    with closing(LoopbackServer(lambda request: request.send_body(b"", 403))) as server:
+        assert get_timeout(ScanTask(f"{server.endpoint}/a.tar")) == MIN_OUTAGE_TIMEOUT_S
+
+
+def test_missing_object_of_a_bucket_is_no_outage(s3_uri, cache):
+    failure = ShardScanner(cache, BUDGET_BYTES).run_task(
+        ScanTask(f"{s3_uri}/a.tar"), keeps_data=True
+    )
+
+    assert (failure.is_permanent, failure.outage_timeout_s) == (False, 0)

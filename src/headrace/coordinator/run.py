@@ -428,7 +428,7 @@ class Run:
             table.start_commit(
                 elapsed_s,
                 is_urgent=bool(self._exiting_ids),
-                may_check_types=not self._growth.is_replacing(table.index),
+                may_check_types=self._growth.may_check_types(table),
             )
             for table in self.tables
         ]
@@ -749,7 +749,7 @@ class Run:
             if any(table.has_held_reports for table in self.tables):
                 return None
             if message := self._failures.find_stage_fault(time_s):
-                return message
+                return None if self._growth.defer_stage_fault() else message
         return self.tables.find_error_violation()
 
     def _find_unserved_stage(self, time_s: float) -> str | None:

@@ -50,6 +50,7 @@ from headrace.protocol.messages.control import (
     ResolveFirstRows,
 )
 from headrace.protocol.messages.job import TableTarget, WorkerSpec
+from headrace.protocol.messages.outcome import TypeCheck
 
 TableEvent = AuditFinished | CommitFinished | SampleSelected | OutputsCompared | VerdictApplied
 
@@ -273,15 +274,20 @@ class TableRun:
             self._is_invalidating = True
             self.replay.reject_pipeline(Verdict("different", {}, (self.record.change,)))
 
+    def build_type_check(self) -> TypeCheck | None:
+        success_count = self._error_guard.success_count
+        return self._type_conflicts.build_check(success_count, is_complete=self.is_complete)
+
+    def has_mostly_type_conflicts(self, positions: BitMap) -> bool:
+        return 2 * self._type_conflicts.count_inputs(positions) > len(positions)
+
     def start_commit(self, elapsed_s: float, *, is_urgent: bool, may_check_types: bool) -> bool:
         """Start a commit if one is due, and return whether the last one has finished."""
         if not self.may_commit:
             return False
         is_complete, is_run_complete = self.is_complete, self._services.leases.is_complete
         self.commits.add_errors(self._error_guard.release_entries(is_complete=is_run_complete))
-        type_check = self._type_conflicts.build_check(
-            self._error_guard.success_count, is_complete=is_complete
-        )
+        type_check = self.build_type_check()
         is_final = is_run_complete and self._error_guard.is_empty and type_check is None
         is_final &= not self._is_watching
         self.commits.start_commit(

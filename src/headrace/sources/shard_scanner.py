@@ -5,6 +5,7 @@ from contextlib import suppress
 from typing import BinaryIO, cast
 
 from headrace.errors import ManifestError
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.scan import (
     ScanFailure,
     ScanOutcome,
@@ -17,6 +18,7 @@ from headrace.sources.cached_shards import DownloadingReader
 from headrace.sources.listing import access_file
 from headrace.sources.shards import OpenShard, ShardIndex, index_shard, needs_digest, pack_index
 from headrace.sources.versions import is_local
+from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
 from headrace.storage.range_cache import CachedRange, RangeCache, build_object_key
 from headrace.storage.reader import can_prefetch
 from headrace.storage.threads import SmallStackPool
@@ -65,7 +67,9 @@ class ShardScanner:
         try:
             return access_file(scan_range, task.uri)
         except ManifestError as error:
-            return ScanFailure(str(error), isinstance(causes[-1], ManifestError | ValueError))
+            if isinstance(causes[-1], ManifestError | ValueError):
+                return ScanFailure(str(error), is_permanent=True)
+            return ScanFailure(str(error), outage_timeout_s=_get_outage_timeout(task, causes[-1]))
 
     def _scan_range(self, task: ScanTask, keeps_data: bool) -> ScanResult:
         with self._lock:
@@ -80,7 +84,7 @@ class ShardScanner:
             index, next_task = result = result or shard.read_index(task, stop)
         finally:
             self._release_shard(shard, is_finished=result is None or result[1] is None)
-        size_bytes = (next_task.offset if next_task else shard.version.size_bytes) - task.offset
+        size_bytes = (next_task.offset if next_task else shard.size_bytes) - task.offset
         return ScanResult(pack_index(index), len(index.references), size_bytes, next_task)
 
     def _read_through_cache(
@@ -94,7 +98,7 @@ class ShardScanner:
                 cache_file,
                 self._request_pool if can_prefetch(shard.file) else None,
                 start=task.offset,
-                size_bytes=shard.version.size_bytes,
+                size_bytes=shard.size_bytes,
                 max_stop=max_stop,
                 lookahead_bytes=self._range_bytes // _OVERLAP_DIVISOR,
             )
@@ -114,3 +118,11 @@ class ShardScanner:
             self._idle_shards[shard.uri, shard.version] = shard
             if len(self._idle_shards) > self._slot_count:
                 self._idle_shards.pop(next(iter(self._idle_shards))).close()
+
+
+def _get_outage_timeout(task: ScanTask, error: Exception) -> float:
+    if isinstance(error, ObjectNotFoundError):
+        # A shard with a version has existed, so its directory may be unmounted.
+        return OUTAGE_TIMEOUT_S if task.version else 0.0
+    is_store_fault = isinstance(error, StoreAccessError | OSError)
+    return OUTAGE_TIMEOUT_S if is_store_fault else MIN_OUTAGE_TIMEOUT_S

@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+import os
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import TYPE_CHECKING, BinaryIO, cast
@@ -75,6 +76,9 @@ class OpenShard:
             version = get_version(uri)
         self.file = open_object(uri)
         self.version = ObjectVersion(*(version or get_pinned_etag(self.file) or get_version(uri)))
+        # The version of a chunked or compressed HTTP response lacks the size of the content.
+        self.size_bytes = self.file.seek(0, os.SEEK_END)
+        self.file.seek(0)
         # A remote file is pinned to the version that it had when it was opened.
         self._is_checked = False
 

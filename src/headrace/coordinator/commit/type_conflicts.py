@@ -33,6 +33,9 @@ class TypeConflicts:
         self._groups.setdefault(schema, (BitMap(), message))[0].update(positions)
         self.input_count += len(positions)
 
+    def count_inputs(self, positions: BitMap) -> int:
+        return sum(positions.intersection_cardinality(item) for item, _ in self._groups.values())
+
     def build_check(self, output_count: int, *, is_complete: bool) -> TypeCheck | None:
         """Return a check if one is due. `output_count` is that of the whole manifest."""
         is_majority = self.input_count > output_count

@@ -11,6 +11,7 @@ from pyroaring import BitMap
 from headrace.coordinator.commands import Outbox
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.messages.control import GrantScan, ReportScan
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.messages.scan import (
     ScanFailure,
@@ -29,11 +30,14 @@ MAX_OPEN_S = 60.0
 SILENCE_TIMEOUT_S = 5.0
 # The holder may instead be cut off from the store. This timeout grows with each lease of a task.
 TASK_TIMEOUT_S = 30.0
-# The job fails once this many workers, or all, have failed to read an object.
+# An object is unreadable once this many workers, or all, have failed to read it. That fails the
+# job, unless it may be an outage, which is probed at intervals of up to `_MAX_RETRY_DELAY_S`.
 MAX_FAILED_WORKER_COUNT = 8
-# It also fails once this many processes have exited while running one task.
+_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 1.0, 10.0
+# The job also fails once this many processes have exited while running one task.
 MAX_INTERRUPTION_COUNT = 10
 _MAX_COMPARED_WORKER_COUNT = 32
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
 @dataclass(slots=True, eq=False)
@@ -48,6 +52,17 @@ class Scan:
     lease_count: int = 0
     interruption_count: int = 0
     failed_ids: set[str] = field(default_factory=set)
+
+
+@dataclass(slots=True)
+class _Outage:
+    """No worker has been able to run the task of `scan` since `start_s`."""
+
+    scan: Scan
+    start_s: float
+    message: str = ""
+    # Infinite while the task is queued or leased.
+    retry_s: float = math.inf
 
 
 @dataclass(slots=True)
@@ -82,12 +97,14 @@ class ScanLeases:
 
     Attributes:
         fault: Set if an object cannot be read. The job must fail with this message.
+        has_read_source: The job has read an object, so a store that refuses it is expected back.
     """
 
     def __init__(
         self, run_id: str, tasks: Iterable[ScanTask], scheduler: Scheduler, outbox: Outbox
     ) -> None:
         self.fault = ""
+        self.has_read_source = False
         self.unstarted_tasks = deque(tasks)
         self.object_count = len(self.unstarted_tasks)
         self._run_id = run_id
@@ -97,6 +114,8 @@ class ScanLeases:
         # Both are by the id of the current task. The second has those that await a worker.
         self._open_scans: dict[str, Scan] = {}
         self._queued_scans: dict[str, Scan] = {}
+        # By task id.
+        self._outages: dict[str, _Outage] = {}
         self._scanners: dict[str, _Scanner] = {}
         # The workers whose state has changed since they were last found to have no capacity.
         self._candidate_ids: dict[str, None] = {}
@@ -106,6 +125,10 @@ class ScanLeases:
     def pending_count(self) -> int:
         """The objects whose last task has no result."""
         return len(self.unstarted_tasks) + len(self._open_scans)
+
+    def describe_outage(self) -> str:
+        outage = next(iter(self._outages.values()), None)
+        return f"waiting for the store: {outage.message}" if outage else ""
 
     def add_worker(self, spec: WorkerSpec, time_s: float) -> None:
         self._scanners[spec.worker_id] = _Scanner(spec.memory_bytes, time_s)
@@ -135,17 +158,18 @@ class ScanLeases:
         if (scan := self._open_scans.get(report.task_id)) is None:
             return None
         if not isinstance(result := report.outcome, ScanResult):
-            self._record_failure(worker_id, scan, result)
             self._expire_lease(report.task_id, lease)
+            self._record_failure(worker_id, scan, result, scanner.heartbeat_s)
             return None
         for failed_scanner in filter(None, map(self._scanners.get, scan.failed_ids)):
             failed_scanner.is_avoided = True
-        scanner.is_avoided = False
+        scanner.is_avoided, self.has_read_source = False, True
         scanner.report_count += lease.keeps_data
         self._scanned_bytes += result.size_bytes
         self._scanned_count += result.input_count
         del self._open_scans[scan.task_id]
         self._queued_scans.pop(scan.task_id, None)
+        self._outages.pop(scan.task_id, None)
         if result.next_task:
             self._queue_task(result.next_task, scan.start_s, scan.positions)
         return ScanReport(scan, result, worker_id if lease.keeps_data else None)
@@ -157,6 +181,9 @@ class ScanLeases:
             self._candidate_ids[report.holder_id] = None
 
     def handle_tick(self, time_s: float) -> None:
+        for task_id, outage in self._outages.items():
+            if time_s >= outage.retry_s:
+                self._queued_scans[task_id], outage.retry_s = outage.scan, math.inf
         for scanner in self._scanners.values() if self._open_scans else ():
             is_silent = time_s > scanner.heartbeat_s + SILENCE_TIMEOUT_S
             for task_id, lease in scanner.leases.items():
@@ -176,7 +203,8 @@ class ScanLeases:
     ) -> None:
         """Lease the tasks that cannot wait for `grant_leases`. It visits all workers."""
         for scan in list(self._queued_scans.values()):
-            is_urgent = scan.failed_ids or time_s >= scan.start_s + MAX_OPEN_S
+            has_failed = scan.failed_ids or scan.task_id in self._outages
+            is_urgent = has_failed or time_s >= scan.start_s + MAX_OPEN_S
             if is_urgent and (worker_id := self._find_free_scanner(time_s, scan.failed_ids)):
                 self._lease_task(worker_id, scan, time_s, keeps_data=False)
         if not needs_inputs or any(map(self._is_consumer, self._scanners)):
@@ -190,17 +218,48 @@ class ScanLeases:
             keeps_data = self._scheduler.holds_leases(worker_id)
             self._lease_task(worker_id, self._take_task(time_s), time_s, keeps_data=keeps_data)
 
+    def grant_sample_leases(self, time_s: float, count: int, max_open_count: float) -> list[Scan]:
+        """Lease up to `count` tasks without their data, those of new objects first."""
+        scans: list[Scan] = []
+        while len(scans) < count and self._has_task(max_open_count):
+            if not (worker_id := self._find_free_scanner(time_s, set())):
+                break
+            is_new = self._may_open_object(max_open_count)
+            scans.append(scan := self._open_object(time_s) if is_new else self._take_task(time_s))
+            self._lease_task(worker_id, scan, time_s, keeps_data=False)
+        return scans
+
+    def spread_tasks(self) -> None:
+        """Order the unstarted tasks so that any number of the first are about evenly spaced."""
+        tasks = enumerate(self.unstarted_tasks, 1)
+        spread_tasks = sorted(tasks, key=lambda item: item[0] * _GOLDEN_RATIO % 1)
+        self.unstarted_tasks = deque(task for _, task in spread_tasks)
+
+    def expedite_objects(self, positions: BitMap) -> None:
+        """Finish the objects of `positions` without waiting for a worker that needs inputs."""
+        for scan in self._open_scans.values():
+            if scan.positions.intersect(positions):
+                scan.start_s = -math.inf
+
     def _find_queued(self) -> Scan | None:
         return next((scan for scan in self._queued_scans.values() if not scan.failed_ids), None)
 
     def _has_task(self, max_open_count: float) -> bool:
-        may_open = self.unstarted_tasks and len(self._open_scans) < max_open_count
-        return bool(may_open or self._find_queued())
+        return bool(self._find_queued()) or self._may_open_object(max_open_count)
+
+    def _may_open_object(self, max_open_count: float) -> bool:
+        """A failed task goes first, because after an error of the store a new one fails too."""
+        return (
+            bool(self.unstarted_tasks)
+            and len(self._open_scans) < max_open_count
+            and not (self._outages or any(scan.failed_ids for scan in self._queued_scans.values()))
+        )
 
     def _take_task(self, time_s: float) -> Scan:
-        return self._find_queued() or self._queue_task(
-            self.unstarted_tasks.popleft(), time_s, BitMap()
-        )
+        return self._find_queued() or self._open_object(time_s)
+
+    def _open_object(self, time_s: float) -> Scan:
+        return self._queue_task(self.unstarted_tasks.popleft(), time_s, BitMap())
 
     def _is_consumer(self, worker_id: str) -> bool:
         return self.can_scan(worker_id) and self._scheduler.is_supplied(worker_id)
@@ -259,7 +318,9 @@ class ScanLeases:
             self._queued_scans[task_id] = scan
         lease.is_expired = True
 
-    def _record_failure(self, worker_id: str, scan: Scan, failure: ScanFailure | None) -> None:
+    def _record_failure(
+        self, worker_id: str, scan: Scan, failure: ScanFailure | None, time_s: float
+    ) -> None:
         if failure is None:
             scan.interruption_count += 1
             if scan.interruption_count >= MAX_INTERRUPTION_COUNT:
@@ -269,9 +330,20 @@ class ScanLeases:
                 )
             return
         scan.failed_ids.add(worker_id)
-        if (
-            failure.is_permanent
-            or len(scan.failed_ids) >= MAX_FAILED_WORKER_COUNT
+        is_unreadable = (
+            len(scan.failed_ids) >= MAX_FAILED_WORKER_COUNT
             or scan.failed_ids >= self._scanners.keys()
-        ):
+        )
+        if is_unreadable or failure.is_permanent:
+            self._record_outage(scan, failure, time_s)
+
+    def _record_outage(self, scan: Scan, failure: ScanFailure, time_s: float) -> None:
+        outage = self._outages.setdefault(scan.task_id, _Outage(scan, time_s))
+        duration_s = time_s - outage.start_s
+        max_timeout_s = math.inf if self.has_read_source else MIN_OUTAGE_TIMEOUT_S
+        if duration_s >= min(failure.outage_timeout_s, max_timeout_s):
             self.fault = self.fault or failure.message
+        delay_s = max(_MIN_RETRY_DELAY_S, min(duration_s / 2, _MAX_RETRY_DELAY_S))
+        outage.message, outage.retry_s = failure.message, time_s + delay_s
+        scan.failed_ids.clear()  # None of these workers is worse than the others.
+        self._queued_scans.pop(scan.task_id, None)

@@ -3,7 +3,7 @@
 import math
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from functools import cache, partial
@@ -32,7 +32,7 @@ from headrace.protocol.messages.outcome import ErrorEntry, TypeCheck
 from headrace.protocol.messages.scan import ScanResult
 from headrace.protocol.messages.source import ResultSource
 from headrace.protocol.truncation import OMITTED_URI
-from headrace.sources.manifest import Manifest
+from headrace.sources.manifest import Manifest, open_manifest
 from headrace.sources.rewrites import RewriteDetector, invalidate_version
 from headrace.sources.unique_keys import find_key_duplicates
 from headrace.sources.watching import list_current_ids
@@ -103,7 +103,7 @@ class TableStorage:
                 declared_schema=self._options.declared_schema,
                 scratch_directory=self._scratch_directory,
                 rewrite_pool=rewrite_pool,
-                read_manifest=self._iterate_processed_inputs,
+                read_manifest=self._iterate_expected_inputs,
             )
             cleanup.enter_context(closing(self.committer))
             self._withdrawn_ids = self._list_withdrawn_ids()
@@ -333,6 +333,16 @@ class TableStorage:
     def _iterate_processed_inputs(self) -> Iterable[ManifestBatch]:
         """Return the inputs that the job is certain to process if they lose their outcome."""
         return self.manifest.iterate_versions() if self._spec.limit is None else ()
+
+    def _iterate_expected_inputs(self) -> Iterator[ManifestBatch]:
+        """Like `_iterate_processed_inputs`, but index the shards that await their scans."""
+        spec = self._spec
+        if self.manifest.growing_source is None or spec.limit is not None:
+            yield from self._iterate_processed_inputs()
+            return
+        directory, uri = self._scratch_directory, self._options.uri
+        with closing(open_manifest(spec.source, directory, uri, is_read_only=True)) as manifest:
+            yield from manifest.iterate_versions()
 
     def _list_withdrawn_ids(self) -> list[str]:
         """Return the inputs to delete, so that the table has only those of its source table."""

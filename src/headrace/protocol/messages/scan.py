@@ -41,6 +41,8 @@ class ScanFailure(Struct, frozen=True, tag=True):
     message: str
     # The object is damaged or has changed, so no other worker would succeed.
     is_permanent: bool = False
+    # How long the failure may last on all workers and still be an outage.
+    outage_timeout_s: float = 0.0
 
 
 ScanOutcome = ScanResult | ScanFailure
