@@ -32,7 +32,7 @@ def table(tmp_path, release):
 
 
 @contextmanager
-def resume_jobs(tmp_path):
+def resume_jobs(tmp_path, link_name="table"):
     """Start a cluster on the copied `--state`, and yield its jobs in submission order."""
     directory, token = tmp_path / "job", secrets.token_hex(16)
     with ExitStack() as cleanup:
@@ -46,7 +46,7 @@ def resume_jobs(tmp_path):
         options = [f"--coordinator={coordinator.address}", "--memory=768MiB", "--cpus=1"]
         worker.command = [*HEADRACE_COMMAND, "worker", *options]
         for node in nodes:
-            (node.directory / "table").symlink_to(directory / "table")
+            (node.directory / link_name).symlink_to(directory / link_name)
             node.start_process()
         client = hr.Client(coordinator.address, token=token, connect_timeout_s=TIMEOUT_S)
         yield [client.get_job(job.job_id) for job in client.get_cluster_status().jobs]
