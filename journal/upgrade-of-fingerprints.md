@@ -12,7 +12,7 @@ That release hashed a library's object with its internals, a lock by the express
 | **A subclass of `BaseWalker` with the differences** | Chosen. Its digests are alternatives that a job carries and no table stores. A match shows that the code and the values are the same |
 
 All 41 test programs match, as scripts and as modules. So do a lock, a `ConfigParser`, a thread pool, two torch models and torchvision transforms.
-The rules by which that release took an attribute for a cache are not reproduced, so an object whose calls overwrite an attribute without reading it is still refused. Counters, lists and dicts match.
+Its rules for caches were first not reproduced, so an object whose calls overwrite an attribute without reading it was refused. [That one now is](bugs/saved-job-names.md). Counters, lists and dicts match.
 
 The client does not know which release wrote the table, so every job pays. CPU seconds of `build_job_spec`, two alternating runs on loaded cores:
 

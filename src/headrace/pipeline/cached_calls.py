@@ -20,6 +20,18 @@ class ResultDigest(NamedTuple):
     digest: str
 
 
+def has_digest(value: object, compute_digest: Callable[..., str], digest: str) -> bool:
+    """Return whether `value` has the client's `digest`, which release a55ee90 may have saved.
+
+    Where the two forms of a digest differ, they hash another structure, so neither can match the
+    other form for another value.
+    """
+    if compute_digest(value) == digest:
+        return True
+    has_legacy_form = "is_legacy" in inspect.signature(compute_digest).parameters
+    return has_legacy_form and compute_digest(value, is_legacy=True) == digest
+
+
 def read_mutable_results(function: Any) -> dict[Any, Any]:
     """Return the cached results that an executor may not compute again, by the cache's key.
 
@@ -44,7 +56,7 @@ def build_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any
             return function(*args, **kwargs)
         if type(expected := results[key]) is not ResultDigest:
             return expected
-        if expected.compute_digest(result := function(*args, **kwargs)) != expected.digest:
+        if not has_digest(result := function(*args, **kwargs), *expected):
             raise ConfigurationError(
                 f"the cached result of {function.__module__}.{function.__qualname__} has another "
                 "value on the client than on a worker, and cannot be sent. Load it in the "

@@ -3,6 +3,7 @@
 import functools
 import importlib
 import logging
+import os
 import pickle
 import sys
 from collections.abc import Callable
@@ -75,6 +76,24 @@ def _load_script_definition(name: str) -> Any:
     if type(data := _script_definitions[name]) is bytes:
         _script_definitions[name] = pickle.loads(data)
     return _script_definitions[name]
+
+
+def load_with_environment(class_name: str, parts: list[bytes], digest: bytes) -> Any:
+    """Unpickle a class in a job that release 187154c has saved.
+
+    Every second element of `parts` names an environment variable whose value belongs there.
+    """
+    import hashlib
+
+    names = parts[1::2]
+    parts[1::2] = [os.environb.get(name, b"") for name in names]
+    if not hashlib.sha256(data := b"".join(parts)).digest().startswith(digest):
+        raise ConfigurationError(
+            f"the script's {class_name!r} holds the value of the environment variable "
+            f"{', '.join(sorted(set(map(os.fsdecode, names))))}, which was not sent; set it for "
+            "the workers, or refer to the class in the stage"
+        )
+    return pickle.loads(data)
 
 
 def restore_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:

@@ -34,7 +34,7 @@ from headrace.pipeline.analysis.object_state import (
     is_bound_to_name,
     is_process_resource,
 )
-from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
+from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, has_digest, read_mutable_results
 from headrace.pipeline.process_values import is_process_value, mask_process_names
 
 _TABLE_TYPES = (dict, list, tuple, set, frozenset)
@@ -137,11 +137,14 @@ def has_settings(value: object) -> bool:
     return type(value).__module__ not in _THREADING_MODULES and not is_process_resource(value)
 
 
-def hash_settings(value: Any) -> str:
-    """Hash a lock, client or session, whose internals may differ in each process."""
-    if isinstance(value, threading.Event):
+def hash_settings(value: Any, *, is_legacy: bool = False) -> str:
+    """Hash a lock, client or session, whose internals may differ in each process.
+
+    `is_legacy` gives the digest of release a55ee90, which covers less.
+    """
+    if isinstance(value, threading.Event) and not is_legacy:
         return hash_content([type(value), value.is_set()])
-    if not (has_settings(value) or isinstance(value, threading.local)):
+    if not (has_settings(value) or (isinstance(value, threading.local) and not is_legacy)):
         return hash_content(type(value))
     settings = {
         name: member
@@ -150,7 +153,8 @@ def hash_settings(value: Any) -> str:
     }
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
         settings |= value.state_dict()
-        settings["__layers__"] = [describe_layers(value), *map(_list_settings, value.modules())]
+        if not is_legacy:
+            settings["__layers__"] = [describe_layers(value), *map(_list_settings, value.modules())]
     if get_library_name(type(value).__module__) == "cv2":
         settings |= _call_getters(value)
     if isinstance(value, FunctionType | MethodType | staticmethod | classmethod):
@@ -171,13 +175,14 @@ def _call_getters(value: Any) -> dict[str, Any]:
     return settings
 
 
-def hash_large_value(value: object) -> str:
+def hash_large_value(value: object, *, is_legacy: bool = False) -> str:
     """Hash a model by its settings and arrays, because its other internals may be unstable."""
     if isinstance(value, dict | list | tuple | set | frozenset | bytes | str):
         return hash_content(value)
     hasher = StateHasher()
     hasher.compute_digest(value)
-    return hash_content([hash_settings(value), _list_settings(value), set(hasher.arrays)])
+    members = [] if is_legacy else [_list_settings(value)]
+    return hash_content([hash_settings(value, is_legacy=is_legacy), *members, set(hasher.arrays)])
 
 
 def _list_settings(value: object, max_depth: int = _MAX_SETTING_DEPTH) -> object:
@@ -249,7 +254,7 @@ def _is_unset(location: Location) -> bool:
 def _restore_variable(location: Location, variable: Variable) -> bool:
     """Return whether the value had to be assigned."""
     current_value = _find_value(location)
-    if variable.compute_digest(current_value) == variable.digest:
+    if has_digest(current_value, variable.compute_digest, variable.digest):
         return False
     import zstandard
 

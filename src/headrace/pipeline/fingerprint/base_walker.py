@@ -169,14 +169,17 @@ class BaseWalker(ProgramHasher):
             return ["module", {name: v for name, v in vars(value).items() if name[:2] != "__"}]
         if isinstance(value, type):
             metaclasses = [cls for cls in [type(value)] if not is_library_class(cls)]
-            members = _remove_modified(value, describe_class(value))
+            members = self._remove_caches(value, describe_class(value))
             return ["class", value.__bases__, members, *metaclasses]
         return [
-            _remove_modified(type(value), omit_added_options(type(value), item, BASE_OPTIONS))
+            self._remove_caches(type(value), omit_added_options(type(value), item, BASE_OPTIONS))
             if is_instance_state(item, value)
             else item
             for item in describe_object(value, include_internals=self._is_item)
         ]
+
+    def _remove_caches(self, cls: type, attributes: dict[str, Any]) -> dict[str, Any]:
+        return _remove_modified(cls, attributes)
 
     def _describe_function(self, function: FunctionType) -> list[Any]:
         code, namespace = function.__code__, function.__globals__

@@ -15,7 +15,7 @@ import os
 import random
 import sys
 from collections.abc import Iterable
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -101,6 +101,12 @@ class LegacyWalker(BaseWalker):
             return describe_reduction(value, include_internals=True)
         return super()._describe_value(value)
 
+    def _remove_caches(self, cls: type, attributes: dict[str, Any]) -> dict[str, Any]:
+        names = super()._remove_caches(cls, attributes).keys()
+        if len(names) < len(attributes):
+            return {k: v for k, v in attributes.items() if k in names or _has_setter(cls, k)}
+        return attributes
+
     def _describe_function(self, function: FunctionType) -> list[Any]:
         description, defaults = super()._describe_function(function), function.__defaults__ or ()
         if node := find_definition(function.__code__):
@@ -114,6 +120,9 @@ class LegacyWalker(BaseWalker):
 
     def _describe_read(self, read: Read) -> list[Any]:
         description, (scope, name) = super()._describe_read(read), read.path[-1]
+        is_code = isinstance(read.value, type | ModuleType) or inspect.isroutine(read.value)
+        if is_code and not description and not _list_assignments(scope, name):
+            return [self._variables.pop()[1]]  # A function has imported it as a global variable.
         if not description and (key := (f"value {name}", id(read.value))) not in self._roots:
             names = (name, *(selector[1] for selector in read.selectors))
             self._roots[key] = _describe_variable(scope, name, read.value), names
@@ -135,6 +144,19 @@ def _describe_variable(scope: dict[str, Any], name: str, value: object) -> objec
         construction += [scope[n] for n in names if n in scope and _is_picklable(scope[n])]
     construction = construction or compute_source_digests([scope["__name__"]])
     return construction if is_volatile else [_remove_unpicklable(value), construction]
+
+
+def _has_setter(cls: type, name: str) -> bool:
+    """Return whether a method with parameters overwrites the attribute `name` without a read."""
+    methods = (v for base in cls.__mro__ for v in vars(base).values() if type(v) is FunctionType)
+    for method in methods:
+        node = find_definition(method.__code__)
+        if node and method.__name__ != "__init__" and method.__code__.co_argcount > 1:
+            uses = [n for n in ast.walk(node) if isinstance(n, ast.Attribute) and n.attr == name]
+            statements = (n for n in ast.walk(node) if isinstance(n, ast.Assign))
+            if uses and set(uses) <= {target for item in statements for target in item.targets}:
+                return True
+    return False
 
 
 def _is_seeded(scope: dict[str, Any], name: str) -> bool:
