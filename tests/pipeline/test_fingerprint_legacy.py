@@ -47,6 +47,13 @@ class Model:
         return {'x': self.scale + OFFSET}
 stage = Model()
 """,
+    "global_import": """
+def import_functions():
+    global floor
+    from math import floor
+import_functions()
+def stage(row): return {'x': floor(VALUE) + OFFSET}
+""",
     "default_cache": """
 START_S = time.time()
 SCALE = VALUE
@@ -104,9 +111,6 @@ def test_library_object_matches_only_on_the_python_that_recorded_it(tmp_path):
     assert is_refused == (sys.version_info[:3] != (3, 11, 7))
 
 
-@pytest.mark.xfail(
-    reason="its rules for caches are not reproduced", raises=AssertionError, strict=True
-)
 def test_unchanged_object_that_modifies_an_attribute_matches(tmp_path):
     assert "modified_attribute" not in list_refused_programs(compute_digests(tmp_path))
 
