@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.attribution import rounds
+from headrace.coordinator.attribution import deadline
 from headrace.coordinator.attribution.canaries import TableCanaries
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
@@ -120,7 +120,7 @@ def test_invalid_inputs_get_entries_while_the_newest_objects_exist(canary_stage)
 
 
 def test_held_input_does_not_stop_the_job_however_often_it_is_probed(monkeypatch):
-    monkeypatch.setattr(rounds, "_MAX_ATTEMPT_COUNT", 10)
+    monkeypatch.setattr(deadline, "MAX_ATTEMPT_COUNT", 10)
     worker = InboxWorker()
 
     worker.process_inputs(1, "ValueError", 100)

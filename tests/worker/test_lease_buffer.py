@@ -63,7 +63,8 @@ def test_input_that_a_peer_restarts_is_reported():
     state, attempt_id = send_input_to_writer()
     result = events.PeerMessageReceived(LINK_ID, peer.SettleAttempts([attempt_id], "retry"))
     issued = state.handle_events([result], 0.0)
-    assert find_message(issued, control.ReportRestarts) == control.ReportRestarts("run", 1)
+    report = find_message(issued, control.ReportRestarts)
+    assert (report.input_count, list(report.input_ids)) == (1, [7])
 
 
 @pytest.mark.parametrize("has_reconnected", [False, True])
