@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.reports import StageCounters, StageReport
@@ -74,6 +75,15 @@ def test_first_output_and_its_canary_may_take_longer_than_the_timeout():
     cluster = start_cluster(41, "a")
 
     run_worker(SlowWorker(cluster, SLOW_INPUT_S, row_rate=1), 10 * SLOW_INPUT_S)
+
+    assert_entries(cluster, range(1, 41))
+
+
+def test_first_output_may_take_one_call_that_is_longer_than_the_outage_timeout():
+    stages = [replace(stage, timeout_s=2 * SLOW_INPUT_S) for stage in STAGES]
+    cluster = start_cluster(41, "a", stages=stages)
+
+    run_worker(SlowWorker(cluster, SLOW_INPUT_S, row_rate=0), 10 * SLOW_INPUT_S)
 
     assert_entries(cluster, range(1, 41))
 
