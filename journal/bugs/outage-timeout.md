@@ -17,3 +17,5 @@ is no output, and for controls afterwards. Later attempts do not count, because 
 rows it looks like a stage that hangs for every input, which would otherwise hold the job for `timeout_s` per leased input.
 
 **Tests.** `tests/coordinator/test_outage_timeout.py`. `tests/known_issues/test_slow_first_output.py` is expected to fail.
+
+**Fixed later** by [one progress deadline](../progress-deadline.md), which awaits an attempt without rows for the longest `timeout_s`. That test is now in `tests/coordinator/test_outage_timeout.py`.

@@ -28,3 +28,17 @@ Parts of 30 MB that fail at 8% after their second row still took 203 attempts. T
 
 An independent test of the fix ran one input of 300 parts, of whose calls 5% crash, on three workers under load. Of 14 first jobs, 6 committed it, 3 gave it an entry and 5 had not ended after a minute.
 On a table with rows, 2 of 13 gave an entry after 6 attempts, although parts were stored. Before the fix, 5 of 5 first jobs gave an entry. The cause was not found.
+
+## The causes, found later
+
+A trace of the coordinator's messages in 20 such runs showed two causes, and reading the code a third.
+
+| Result | Cause | Fix |
+|---|---|---|
+| An entry with `max_error_rate=1`, and otherwise a failed job | Without canaries, three failed probes meant that the stage had never worked, also if the third had failed at a new row or parts had been stored between them | Either fact ends the probes' verdict |
+| With canaries, two crashes in a row at one part gave an entry at any time of the input | Stored parts removed each counted crash before the next was counted, so the policy never saw two different rows | A removed failure at another row than the latest shows that the error is transient |
+| A first job waited for two minutes | The check of a worker on probation crashed, and its next trial awaited a commit that this worker's own bundle held | |
+
+Until the policy has seen two rows, an entry still needs only two crashes at one row, as for a short input.
+
+**Tests.** `test_only_input_goes_on_while_its_crashes_move` and `test_crashes_that_stored_parts_have_passed_show_that_crashes_are_transient` in `tests/coordinator/test_long_inputs.py`.

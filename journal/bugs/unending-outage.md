@@ -10,3 +10,5 @@
 **Attempt.** Closing the circuit only without held inputs stopped the first job after 606 s in one run, but not a `map` that fails at each input's last row. It was not kept.
 
 **Test.** `tests/known_issues/test_undecided_inputs.py`, for the first cause.
+
+**Fixed later** by [one progress deadline](../progress-deadline.md), for both causes and for a worker's own restarts. The tests are now in `tests/coordinator/test_progress_deadline.py`.

@@ -231,3 +231,30 @@ def test_intervals_between_concurrent_checks_double():
     cluster.advance_time(300, step_s=1)
 
     assert 1 < sum(map(len, cluster.canaries.values())) <= 6
+
+
+@pytest.mark.parametrize("max_error_rate", [None, 1])
+@pytest.mark.parametrize("row_keys", [[None, 0, 0, 7], [0] * 10], ids=["new_row", "new_part"])
+def test_only_input_goes_on_while_its_crashes_move(row_keys, max_error_rate):
+    cluster = start_cluster(1, "a", stages=SPLIT_STAGES, max_error_rate=max_error_rate)
+
+    for index, row_key in enumerate([*row_keys, 8, 9, 10]):
+        assert wait_for_retry(cluster), cluster.get_status().message
+        if row_keys[0] is not None:
+            part = PartId(0, "key", "digest", index, index + 1)
+            cluster.send_message("a", control.ReportParts(RUN_ID, 0, [part]))
+        cluster.report_failure("a", 0, kind="crash", row_key=row_key, success_age_s=0.0)
+
+    assert wait_for_retry(cluster)
+
+
+def test_crashes_that_stored_parts_have_passed_show_that_crashes_are_transient():
+    cluster = start_last_input()
+
+    for index, row_key in enumerate([5, 6, 7, 7, 8]):
+        cluster.passes_canaries = False
+        cluster.report_failure("a", LAST_POSITION, kind="crash", row_key=row_key)
+        if index < 3:
+            store_part(cluster, index)
+        cluster.passes_canaries = True
+        assert wait_for_retry(cluster)

@@ -185,7 +185,7 @@ class Coordinator:
             }
             assert members == open_job.workers.keys()
             if open_job.run:
-                open_job.run.leases.check_invariants()
+                open_job.run.check_invariants()
 
     def _handle_cluster_event(self, event: events.Event) -> None:
         match event:

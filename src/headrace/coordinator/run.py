@@ -310,8 +310,10 @@ class Run:
                 if peer_id := message.lost_worker_id:
                     self._failures.record_lost_link(worker_id, peer_id, message.positions, time_s)
                 self.scheduler.return_inputs(worker_id, message.positions, is_lost=bool(peer_id))
-            case control.ReportRestarts() | control.ReportDrained():
-                return  # Only the history records them.
+            case control.ReportRestarts():
+                self._failures.record_restarts(worker_id, message.input_ids)
+            case control.ReportDrained():
+                return  # Only the history records it.
             case control.ReportFailures():
                 self._handle_failures(worker_id, message.inputs, time_s)
             case control.ReportCanaries():
@@ -523,6 +525,10 @@ class Run:
             fault=self._job.exclusions.get_fault(spec.worker_id)
             or self._admissions.get_fault(spec.worker_id),
         )
+
+    def check_invariants(self) -> None:
+        self.leases.check_invariants()
+        self._failures.check_invariants()
 
     def _extend_recovery(self, time_s: float) -> None:
         worker_count = len(self._membership.workers)

@@ -178,9 +178,13 @@ class Escalation:
         for position in due:
             self.retry_oversized_input(context.records[position], time_s)
 
+    def list_deferred_positions(self) -> BitMap:
+        """Return the inputs that wait for a larger worker."""
+        return BitMap.union(BitMap(), BitMap(), *self._deferred.values())
+
     def describe_wait(self) -> str:
         """Return the status message if all remaining inputs wait for a larger worker, or ""."""
-        positions = BitMap.union(BitMap(), BitMap(), *self._deferred.values())
+        positions = self.list_deferred_positions()
         if not positions or not self._context.leases.outstanding <= positions:
             return ""
         index, failed_bytes = max(self._deferred)

@@ -8,6 +8,7 @@ from random import Random
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.canaries import TableCanaries
+from headrace.coordinator.attribution.deadline import MAX_ATTEMPT_COUNT
 from headrace.coordinator.attribution.records import CountedFailure, FailureRecord, PolicyContext
 from headrace.coordinator.attribution.summaries import (
     FailureSummary,
@@ -161,6 +162,8 @@ class StageEvidence:
         """Count a failure against its input, and decide what the input waits for."""
         position = record.report.position
         record.counted += (item,)
+        if len(record.counted) <= MAX_ATTEMPT_COUNT:
+            self._context.deadline.record_progress()
         counted = record.list_counted(self.spec.name)
         first_s = record.find_first_failure_time(self.spec.name)
         is_early = record.lacks_timeout or item.start_s < first_s + self._outage_timeout_s
@@ -187,6 +190,11 @@ class StageEvidence:
         if not removed:
             return
         record.counted = tuple(item for item in record.counted if item not in removed)
+        # As in `_has_enough_failures`, which will not see both rows.
+        latest = record.report.failure
+        row_keys = {i.failure.row_key for i in removed if i.failure.error_type == latest.error_type}
+        if latest.row_key and row_keys - {latest.row_key, None, 0}:
+            self.transient_counts |= Counter([latest.error_type])
         if position in self._proven or position in self._closing:
             self._proven.discard(position)
             self._closing.discard(position)
@@ -281,6 +289,12 @@ class StageEvidence:
                     failure.kind == "error" and failure.error_type in self.transient_counts
                 )
                 context.rejected.append(record)
+
+    def list_scheduled_positions(self) -> BitMap:
+        """Return the inputs for which a round, a timer or an entry is due."""
+        deferred = BitMap([position for _, position in self._deferred + self._deferred_hangs])
+        summarized = self.summarized.positions | BitMap(self.overflow)
+        return self.waiting | self._proven | self._closing | deferred | summarized
 
     def forget_positions(self, positions: BitMap) -> None:
         for subset in (self.held, self.waiting, self.hanging):

@@ -9,9 +9,9 @@ from headrace.coordinator.attribution.escalation import Escalation
 from headrace.coordinator.attribution.evidence import StageEvidence
 from headrace.coordinator.attribution.losses import Death
 from headrace.coordinator.attribution.records import FailureRecord, PolicyContext
-from headrace.coordinator.attribution.rounds import StageRounds
+from headrace.coordinator.attribution.rounds import RESUMPTION_ADVICE, StageRounds
 from headrace.protocol.messages.control import AttemptOptions, AttemptRole, CanaryResult, Heartbeat
-from headrace.protocol.messages.failure import FailedInput, Failure
+from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S, FailedInput, Failure
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.status import OpenCircuit
 from headrace.protocol.stage_tree import iterate_tables
@@ -80,6 +80,14 @@ class FailurePolicy:
             else:
                 self._get_stage(record.report).record_failure(holder_id, record, time_s)
 
+    def record_restarts(self, holder_id: str, input_ids: dict[int, str]) -> None:
+        """Take the ids, by position, of the inputs whose attempts a worker has given up."""
+        held = self._context.leases.get_positions(holder_id)
+        for position, input_id in input_ids.items():
+            if position in held:
+                self._context.deadline.record_restart(position, input_id, holder_id)
+                self._context.deadline.end_attempt(position)
+
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Count a loss for the worker's started inputs. Call it before their lease is released."""
         death = self.escalation.deaths.record_death(worker_id, time_s, is_silent=is_silent)
@@ -95,6 +103,7 @@ class FailurePolicy:
         self._add_lost_attempts(death, holder_id, positions & held, time_s)
 
     def record_join(self, worker_id: str, time_s: float) -> None:
+        self._context.deadline.record_cluster_fault()
         self.escalation.deaths.record_join(worker_id, time_s)
         self.escalation.suspects.update_suspects()
 
@@ -105,11 +114,11 @@ class FailurePolicy:
         """
         context = self._context
         context.advanced.add(position)
+        context.deadline.record_progress()
         self.escalation.deaths.record_progress(position)
         self.escalation.suspects.update_suspects()
         if position in context.held:
             record = context.records[position]
-            record.superseded_count = record.attempt_count
             for stage in self._stages:
                 if position in stage.inputs.held:
                     stage.discount_failures(
@@ -119,6 +128,7 @@ class FailurePolicy:
     def record_bundle(self, bundle: Bundle, time_s: float) -> None:
         table_index, write_index = bundle.table_index, self._tree.write_index
         self._context.canaries.tables[table_index].record_bundle(bundle)
+        self._context.deadline.record_progress()
         has_rows = any(file.row_count for file in bundle.files)
         is_reached = True
         for index in (*self._tree.get_path(table_index)[:-1], write_index + table_index):
@@ -129,15 +139,18 @@ class FailurePolicy:
             is_reached &= has_rows or stage.spec.kind not in ("filter", "flat_map")
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
-        reports = heartbeat.stages + heartbeat.stages[-1:] * (self._tree.table_count - 1)
-        for stage, report in zip(self._stages, reports, strict=False):
-            stage.record_row_count(worker_id, report.counters.output_rows, time_s)
+        deadline = self._context.deadline
+        deadline.record_row_count(worker_id, sum(i.counters.output_rows for i in heartbeat.stages))
+        if heartbeat.is_writer_stalled or heartbeat.unreachable_worker_ids:
+            deadline.record_cluster_fault()
         indexes = dict(enumerate(heartbeat.stalled_stage_indexes))
         for rank, position in enumerate(heartbeat.stalled_positions):
             self._confirm_stall(worker_id, position, indexes.get(rank))
 
     def forget_positions(self, positions: BitMap) -> None:
         """Clear inputs that have an outcome."""
+        if positions:
+            self._context.deadline.record_progress()
         self.escalation.deaths.clear_losses(positions)
         self._context.advanced -= positions
         leases = self._context.leases
@@ -161,6 +174,7 @@ class FailurePolicy:
             stage.issue_due_leases(time_s)
 
     def handle_tick(self, time_s: float) -> None:
+        self._context.deadline.handle_tick(time_s)
         self.escalation.handle_tick(time_s)
         leases = self._context.leases
         failed = self._context.held | leases.exclusive | self._stalled
@@ -187,14 +201,43 @@ class FailurePolicy:
 
     def find_stage_fault(self, time_s: float) -> str | None:
         """Return why the job must stop."""
+        context, deadline = self._context, self._context.deadline
         stages = [stage for stage in self._stages if stage.has_undecided_inputs]
+        stuck_text, may_stop = None, False
+        if deadline.has_expired and not context.is_watching:
+            stuck_text = deadline.describe_stuck_input(context.select_retries(context.held))
+        if stuck_text or (deadline.has_expired and any(stage.is_down for stage in stages)):
+            check_start_s = min(stage.check_start_s for stage in self._stages)
+            may_stop = deadline.prepare_stop(context.held, check_start_s, time_s)
+        else:
+            deadline.cancel_stop()
         # An input that is held in one stage may yet become a canary for another.
         is_exhausted = all(stage.has_exhausted_probes for stage in stages)
         # The inputs of a later stage have passed the earlier ones.
         for stage in reversed(stages):
-            if fault := stage.find_fault(time_s, are_probes_exhausted=is_exhausted):
+            fault = stage.find_fault(time_s, are_probes_exhausted=is_exhausted, may_stop=may_stop)
+            if fault:
                 return fault
+        if stuck_text and may_stop and deadline.has_expired:  # A stage may have counted failures.
+            return (
+                f"the job has made no progress for {OUTAGE_TIMEOUT_S:.0f} s, and {stuck_text}\n"
+                f"{RESUMPTION_ADVICE}"
+            )
         return None
+
+    def check_invariants(self) -> None:
+        """Assert that every input without an outcome has an attempt, or something that is due."""
+        context, leases = self._context, self._context.leases
+        assert BitMap(context.records) == context.recorded
+        assert context.held <= context.recorded <= leases.outstanding
+        assert context.held == BitMap().union(*(stage.inputs.held for stage in self._stages))
+        assert all(stage.inputs.waiting <= stage.inputs.held for stage in self._stages)
+        if withheld := leases.outstanding - leases.available - leases.leased - leases.exclusive:
+            withheld -= self.escalation.list_deferred_positions()
+            withheld -= BitMap([record.report.position for record in context.rejected])
+            for stage in self._stages:
+                withheld -= stage.list_scheduled_positions()
+            assert not withheld, f"failure policy: nothing is due for {withheld}"
 
     def list_transient_errors(self) -> dict[str, list[str]]:
         """Return the value of `AssignPeers.transient_errors`."""
@@ -276,6 +319,9 @@ class FailurePolicy:
             report.failure = failure = replace(failure, row_key=record.find_row_key(failure))
             stage.compare_rows(record, failure)
         record.report = report
+        if stage.breaker.state != "open":  # Otherwise it is that of the stage, not of the input.
+            context.deadline.record_failure(report)
+        context.deadline.end_attempt(report.position)
         record.attempt_count += 1
         record.failed_ids += (failure.worker_id,)
         record.row_keys += (failure.row_key,)
@@ -292,6 +338,7 @@ class FailurePolicy:
     def _add_lost_attempts(
         self, death: Death, holder_id: str, positions: BitMap, time_s: float
     ) -> None:
+        self._context.deadline.record_cluster_fault()
         isolated = self.escalation.suspects.get_isolated_positions(holder_id)
         self.escalation.deaths.add_attempts(death, holder_id, positions, isolated, time_s)
         self.escalation.suspects.update_suspects()

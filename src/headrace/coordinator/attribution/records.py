@@ -9,6 +9,7 @@ from msgspec import Struct
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.canaries import CanaryLeases
+from headrace.coordinator.attribution.deadline import ProgressDeadline
 from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
@@ -42,8 +43,6 @@ class FailureRecord(Struct, gc=False):
     # Its latest failure.
     report: FailedInput
     attempt_count: int = 0
-    # How many of those attempts preceded the latest progress of its stored parts.
-    superseded_count: int = 0
     # The worker that ran the stage in each failed attempt.
     failed_ids: tuple[str, ...] = ()
     # The `row_key` of each.
@@ -152,6 +151,10 @@ class PolicyContext:
     rejected: list[FailureRecord] = field(default_factory=list)
     # Why each worker that is due to be excluded for a while is, by worker id.
     worker_faults: dict[str, str] = field(default_factory=dict)
+    deadline: ProgressDeadline = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.deadline = ProgressDeadline(self.leases, self.hosts.membership, self.start_s)
 
     def open_record(self, position: int, report: FailedInput | None = None) -> FailureRecord:
         """Return the input's record. A new one has `report`, or else that of a lost worker."""

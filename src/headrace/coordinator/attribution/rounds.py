@@ -43,8 +43,9 @@ _REFUSED_COUNT = 8
 _SHARE_MOVE_DELAY_S = 5.0
 # Up to this many workers are exchanged with other jobs, once the circuit has been open this long.
 _MAX_EXCHANGED_COUNT, _EXCHANGE_DELAY_S = 2, 60.0
-# The job stops if an input has failed this often, because canaries keep failing after it.
-_MAX_ATTEMPT_COUNT = 1000
+RESUMPTION_ADVICE = (
+    "The failed inputs have no error entry. Fix the cause and submit the job again to resume it."
+)
 _MISSING_ERROR_TYPES = {ObjectNotFoundError.__name__, FileNotFoundError.__name__}
 
 
@@ -106,13 +107,8 @@ class StageRounds:
         # The workers on which the stage has failed since the latest exchange of workers.
         self._failed_ids: set[str] = set()
         self._exchanged_count = 0
-        self._stop_deadline_s = math.inf
-        self._last_tick_s = context.start_s
-        # The inputs that were leased when the job first became due to stop.
-        self._overdue_positions: BitMap | None = None
-        # By worker id: the stage's count of output rows, and the time of its latest change.
-        self._row_counts = Counter[str]()
-        self._row_times_s: dict[str, float] = {}
+        # The `ProgressDeadline.served_s` at which the circuit has opened.
+        self._open_served_s = math.inf
         # Inputs that run again without a check.
         self._immediate = BitMap()
         self._probe, self._sample = BitMap(), BitMap()
@@ -124,11 +120,20 @@ class StageRounds:
         self._failed_probes: list[int] = []
         # How long the probes go on, from the opening of the circuit.
         self._probe_timeout_s = math.inf
-        self._fault: str | None = None
 
     @property
     def has_undecided_inputs(self) -> bool:
         return bool(self._unchecked or self.inputs.waiting) or self._is_probing
+
+    @property
+    def is_down(self) -> bool:
+        """Whether the circuit has been open for `OUTAGE_TIMEOUT_S`."""
+        return self._context.deadline.served_s >= self._open_served_s + OUTAGE_TIMEOUT_S
+
+    @property
+    def check_start_s(self) -> float:
+        """When the earliest running check has started."""
+        return min(self._check_times_s.values(), default=math.inf)
 
     @property
     def has_exhausted_probes(self) -> bool:
@@ -138,7 +143,7 @@ class StageRounds:
             len(self._failed_probes) >= _PROBE_COUNT
             and len(probed) >= min(_PROBE_COUNT, len(self.inputs.waiting) + len(self._unchecked))
             and self._last_check_s >= self.breaker.open_since_s + self._probe_timeout_s
-            and not self._search.is_running
+            and not (self._has_moved or self._search.is_running)
             and not self._context.hosts.can_move_share(self._index)
             and not (leases.leased or leases.exclusive or self._select_sample())
         )
@@ -171,16 +176,12 @@ class StageRounds:
         position, failure = report.position, report.failure
         self.inputs.hold_input(report)
         is_retry = bool(context.select_retries(BitMap([position])))
-        is_hopeless = record.attempt_count - record.superseded_count > _MAX_ATTEMPT_COUNT
-        if is_hopeless and not (is_retry or context.is_watching):
-            self._fault = (
-                f"input {report.input_id!r} has failed {_MAX_ATTEMPT_COUNT} times in stage "
-                f"{self.spec.name!r}, but so have valid inputs: {failure.format_error()}"
-            )
+        if is_retry and context.deadline.is_failing(position):
+            self._exempt.add(position)
         if (
             failure.kind == "invalid"
             or (position in self._exempt and failure.error_type in self._error_types)
-            or (is_retry and (is_hopeless or not self.inputs.canaries.outputs))
+            or (is_retry and not self.inputs.canaries.outputs)
         ):
             self._count_without_check(record, time_s)
             return
@@ -209,8 +210,7 @@ class StageRounds:
 
     def record_outputs(self, positions: BitMap, time_s: float) -> None:
         """Note that the inputs at `positions`, which passed the stage, have been committed."""
-        self._is_proven, self._exempt = True, BitMap()
-        self._failed_probes, self._stop_deadline_s = [], time_s + OUTAGE_TIMEOUT_S
+        self._is_proven, self._exempt, self._failed_probes = True, BitMap(), []
         # Their calls may have been at any time of the run, and on any worker.
         self.breaker.record_success("", self._context.start_s)
         if self._context.is_watching and self._sample.intersect(positions):
@@ -225,15 +225,10 @@ class StageRounds:
     def discount_failures(self, record: FailureRecord, *, keeps_latest: bool) -> None:
         """Forget the failures of an input that has since got beyond its first missing unit."""
         position, is_unchecked = record.report.position, False
+        self._failed_probes.clear()
         if keeps_latest:
             is_unchecked = any(item[1] == position for item in self._unchecked)
         self.inputs.discount_failures(record, kept_count=int(keeps_latest and not is_unchecked))
-
-    def record_row_count(self, worker_id: str, row_count: int, time_s: float) -> None:
-        """Record how many rows the stage has emitted on a worker in this run."""
-        if row_count > self._row_counts[worker_id]:
-            self._row_times_s[worker_id] = time_s
-        self._row_counts[worker_id] = row_count
 
     def issue_due_leases(self, time_s: float) -> None:
         if self._immediate:
@@ -243,44 +238,36 @@ class StageRounds:
             self._start_checks(time_s)
 
     def handle_tick(self, time_s: float) -> None:
-        """Close a circuit without undecided inputs, and pause its timeout while no check runs."""
-        elapsed_s, self._last_tick_s = time_s - self._last_tick_s, time_s
-        if self.breaker.state == "closed":
-            return
-        if not self.has_undecided_inputs:
+        if self.breaker.state != "closed" and not self.has_undecided_inputs:
             self._set_state("closed", time_s)
-        elif (
-            time_s > self._last_check_s + 2 * MAX_BACKOFF_S
-            and self._context.hosts.membership.list_unserved_stages()
-        ):
-            self._stop_deadline_s += elapsed_s
 
-    def find_fault(self, time_s: float, *, are_probes_exhausted: bool) -> str | None:
-        """Return why the job must stop, if the stage has been down for too long."""
+    def list_scheduled_positions(self) -> BitMap:
+        """Return the inputs for which a check, a round, a timer or an entry is due."""
+        unchecked = BitMap([item[1] for item in self._unchecked])
+        return unchecked | self.inputs.list_scheduled_positions()
+
+    def find_fault(
+        self, time_s: float, *, are_probes_exhausted: bool, may_stop: bool
+    ) -> str | None:
+        """Return why the job must stop. `may_stop` says that its deadline has passed for good."""
         context, name, error = self._context, self.spec.name, self.last_failure.format_error()
-        is_down = time_s >= self.breaker.open_since_s + _EXCHANGE_DELAY_S
-        if (is_down or (are_probes_exhausted and not self._is_proven)) and self._exchange_workers():
+        is_long = time_s >= self.breaker.open_since_s + _EXCHANGE_DELAY_S
+        if (is_long or (are_probes_exhausted and not self._is_proven)) and self._exchange_workers():
             return None
-        is_overdue = self.breaker.state != "closed" and time_s >= self._stop_deadline_s
-        if not is_overdue:
-            self._overdue_positions = None
-        is_overdue = is_overdue and not self._is_probing
+        is_overdue = may_stop and self.is_down
         # An input that has the entry of an earlier job loses nothing by getting it again.
         has_only_retries = self.inputs.held == context.select_retries(self.inputs.held)
         if has_only_retries and not context.retries_errors:
             is_overdue |= time_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
         if not (is_overdue or are_probes_exhausted):
-            return self._fault
+            return None
         if not has_only_retries and not (self._accepts_all_errors and self._failed_probes):
             if context.is_watching:
-                return self._fault
+                return None
             if is_overdue:
-                if self._has_pending_success(time_s):
-                    return self._fault
                 return (
                     f"stage {name!r} has failed for every input for {OUTAGE_TIMEOUT_S:.0f} s: "
-                    f"{error}\nThe failed inputs have no error entry. Fix the cause and submit the "
-                    "job again to resume it."
+                    f"{error}\n{RESUMPTION_ADVICE}"
                 )
             if not self._is_proven:
                 return (
@@ -290,7 +277,7 @@ class StageRounds:
                     "them."
                 )
             if len(self.inputs.held) >= URGENT_FAILURE_COUNT:
-                return self._fault  # So many failures in a row are more likely an outage.
+                return None  # So many failures in a row are more likely an outage.
         outstanding = context.leases.outstanding.copy()
         self._exempt = context.select_retries(outstanding) if has_only_retries else outstanding
         self._set_state("closed", time_s)
@@ -298,22 +285,6 @@ class StageRounds:
         for position in self.inputs.waiting.copy():
             self._count_without_check(context.records[position], time_s)
         return None
-
-    def _has_pending_success(self, time_s: float) -> bool:
-        """Return whether the stage emits rows while a canary or a first output is unfinished.
-
-        Attempts that start after the deadline do not count, because a stage may emit rows before
-        each failure.
-        """
-        context, row_times_s = self._context, self._row_times_s
-        worker_ids = [key for key in row_times_s if time_s < row_times_s[key] + OUTAGE_TIMEOUT_S]
-        if not self.inputs.canaries.outputs:
-            if self._overdue_positions is None:
-                self._overdue_positions = context.leases.leased.copy()
-            unfinished = self._overdue_positions & context.leases.leased
-            return bool(worker_ids) and not unfinished <= context.held
-        start_times_s = (self._check_times_s.get(key, math.inf) for key in worker_ids)
-        return min(start_times_s, default=math.inf) < self._stop_deadline_s
 
     def _exchange_workers(self) -> bool:
         """Give up the stage's few workers, which may be broken, if another job has one for it."""
@@ -606,7 +577,6 @@ class StageRounds:
                     f"{failure.format_error()}"
                 )
         if has_passed:
-            self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
             self.breaker.record_passed_check(worker_id, time_s)
         return "closed" if not refusals else "half_open" if has_passed else "open"
 
@@ -664,14 +634,15 @@ class StageRounds:
     def _set_state(self, state: CircuitState, time_s: float) -> None:
         context, name, previous_state = self._context, self.spec.name, self.breaker.state
         self.breaker.set_state(state, time_s)
-        if previous_state == "closed":
-            self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
         if state != "open":
+            self._open_served_s = math.inf
             self._failed_probes.clear()
             context.history.end_incident("circuit_open", stage=name)
             while self._suspended_ids:
                 context.scheduler.resume_worker(self._suspended_ids.pop(), "failures")
             return
+        self._open_served_s = min(self._open_served_s, context.deadline.served_s)
+        context.deadline.start_timer()
         self._suspend_last_holder()
         age_s = time_s - self.breaker.open_since_s
         # Before the first commit, a few invalid inputs open the circuit for lack of canaries.

@@ -210,6 +210,8 @@ class ReportRestarts(RunMessage):
     """
 
     input_count: int
+    # By position.
+    input_ids: dict[int, str] = {}
 
 
 class ReportFailures(RunMessage):

@@ -375,7 +375,7 @@ class LeaseBuffer:
             self._push_input(_omit_row(record) if len(record.row) > _MAX_BLOCK_BYTES else record)
 
     def _handle_settled(self, attempts: list[Attempt], shared_result: AttemptResult) -> None:
-        failures, restart_count = [], 0
+        failures, restarted_ids = [], dict[int, str]()
         # By the id of the worker that was lost with them, if any.
         returned: defaultdict[str | None, list[int]] = defaultdict(list)
         for attempt in reversed(attempts):  # Each retry goes before the previous one.
@@ -397,7 +397,8 @@ class LeaseBuffer:
                 if is_unconfirmed or attempt.table_mask != self._context.tree.table_mask:
                     returned[None].append(record.position)
             elif not isinstance(result, Failure):
-                restart_count += attempt.is_started or bool(attempt.link_ids)
+                if attempt.is_started or attempt.link_ids:
+                    restarted_ids[record.position] = record.input_id
                 if record.row or role == "probe" or options:
                     self._urgent_roles[record.position] = role
                     if options:
@@ -410,8 +411,9 @@ class LeaseBuffer:
             else:
                 has_hosts = bool(options and options.hosts)
                 failures.append(self._describe_failure(record, result, has_hosts=has_hosts))
-        if restart_count:
-            self._context.send_to_coordinator(ReportRestarts(self._context.run_id, restart_count))
+        if restarted_ids:
+            report = ReportRestarts(self._context.run_id, len(restarted_ids), restarted_ids)
+            self._context.send_to_coordinator(report)
         for lost_worker_id, positions in returned.items():
             self._return_positions(positions, lost_worker_id)
         if failures:

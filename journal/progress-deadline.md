@@ -1,0 +1,39 @@
+# One progress deadline
+
+## Problem
+
+Each stage had a stop timer, which restarted whenever its circuit closed, and waited for the running probe. No timer saw the attempts that a worker restarts by itself.
+So [some jobs never stopped](bugs/unending-outage.md), while [a slow first output](bugs/outage-timeout.md) stopped a job that worked. A design review of ab58ba4 proposed one deadline.
+
+## Design
+
+`ProgressDeadline` has the only clock that stops a job after a time. It runs while every stage has a worker, and not while the coordinator is paused.
+
+| Term | Meaning |
+|---|---|
+| Progress | An outcome, a longer prefix of stored parts, or one of an input's first 1,000 counted failures. Each occurs finitely often |
+| Expired | 10 minutes have passed since the first failure or restart after the latest progress |
+| Due to stop | It has expired, and a circuit has been open for 10 minutes or one input has failed or been restarted 20 times |
+| Stops | The attempts and checks that were running at that moment have ended without progress |
+
+It replaces each stage's stop timer, its pause, its row counts and overdue inputs, and the rule that 1,000 attempts at one input stop a job that is otherwise progressing.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Stop once one attempt has failed after the deadline, as the review's prototype did | Not built. An unsplit input of an hour that meets two short outages would fail its job. 20 is the number of slow failures that an entry needs |
+| Remove the circuit's own 10 minutes | Not built. After one early failure of a long input, an outage of 2 s would stop the job |
+| Count every restart | Not built. Drains, partitions and stalled writers restart attempts too, and must only cost time. Any such fault clears the counts of restarts |
+| Count lost workers | Not built. An input of 200 s on workers that live for 120 s is lost 20 times in a row in 1.5% of the cases |
+| Count an input's failures while the circuit is open | Rejected in review. The probes of an outage of 8 minutes would stop the long attempt that follows it |
+| Await running attempts without a limit | A stage that never answers would hold the job. An input that has not failed is awaited while any stage has emitted a row within the longest `timeout_s`, and no attempt once another input has had 1,000 |
+
+**Cost.** A job whose attempts each take 100 s and fail at varying rows stops after 33 minutes. While another table or stage progresses, a stage that is down no longer stops the job.
+
+## The invariant
+
+`FailurePolicy.check_invariants` asserts that every input without an outcome is available, leased, a suspect, or due a check, a round, a timer, a larger worker or an entry.
+The simulator and the coordinator's harness run it after each event. It found no violation.
+
+**Tests.** `tests/coordinator/test_progress_deadline.py` and `tests/coordinator/test_outage_timeout.py`.
