@@ -182,17 +182,17 @@ def test_stage_that_breaks_its_contract_fails_the_job_without_error_entries(
     assert (len(rows), errors) == (3, {})
 
 
-async def return_none_for_odd_numbers(row):
-    return None if row["n"] % 2 else row
+async def return_list_for_odd_numbers(row):
+    return [] if row["n"] % 2 else row
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("method", "function", "expected_text"),
     [
-        ("map", lambda row: None if row["n"] == 70 else row, "map expects a dict"),
-        ("map", return_none_for_odd_numbers, "map expects a dict"),
-        ("flat_map", lambda row: [row] if row["n"] % 2 else None, "expects an iterator"),
+        ("map", lambda row: [] if row["n"] == 70 else row, "map expects a dict"),
+        ("map", return_list_for_odd_numbers, "map expects a dict"),
+        ("flat_map", lambda row: [row] if row["n"] % 2 else row, "expects an iterator"),
         ("flat_map_groups", lambda rows: [r["n"] % 2 or r for r in rows], "yielded int"),
         ("filter", lambda row: row["n"] % 2 and row, "filter expects a bool"),
         ("map_batches", lambda batch: {"n": batch["n"][batch["n"] % 2 == 0]}, "the same rows"),
