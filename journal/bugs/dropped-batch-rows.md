@@ -19,3 +19,13 @@ The right column can follow from an input's content. If it holds for all inputs,
 **Rejected.** Accepting the shorter result: nothing shows which rows it has. Failing the job on the first worker: a worker with another version of a library can be the only one that breaks the contract.
 
 **Test.** `test_stage_that_breaks_its_contract_for_some_inputs_fails_the_job` in `tests/end_to_end/test_operators.py`.
+
+## One `None` failed the job
+
+**Found by** a review of the journal against P1. A function that catches an input's error, or has no `return` for it, gives `None`. One such input failed every submission of its job.
+
+**Fix.** `None` from `map`, `flat_map`, `flat_map_groups`, `split=` or `map_batches` is an ordinary error, so checks decide. A stage that returns it for every input still stops the job without entries.
+
+**Cost.** A `map` that returns `None` to drop rows gives those inputs entries, whose message says what it must return. No engine can tell the two apart.
+
+**Test.** `test_input_whose_result_is_none_gets_an_entry` in `tests/end_to_end/test_operators.py`.

@@ -205,6 +205,28 @@ def test_stage_that_breaks_its_contract_for_some_inputs_fails_the_job(
         run_pipeline(getattr(read_numbers(80), method)(function))
 
 
+async def return_none_for_one_number(row):
+    return None if row["n"] == 70 else row
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("method", "function"),
+    [
+        ("map", lambda row: None if row["n"] == 70 else row),
+        ("map", return_none_for_one_number),
+        ("flat_map", lambda row: None if row["n"] == 70 else [row]),
+        ("flat_map_groups", lambda rows: [None if r["n"] == 70 else r for r in rows]),
+        ("map_batches", lambda batch: None if 70 in batch["n"] else {"n": batch["n"]}),
+    ],
+)
+def test_input_whose_result_is_none_gets_an_entry(run_pipeline, method, function):
+    rows, errors = run_pipeline(getattr(read_numbers(80), method)(function))
+
+    assert (len(rows), list(errors)) == (79, ["70"])
+    assert "NoneType" in errors["70"]["message"]
+
+
 def test_no_row_is_lost_when_calls_finish_faster_than_their_results_are_written(run_pipeline):
     def vary_shape(row):
         # Each segment then needs several calls, so its output is open between two of them.

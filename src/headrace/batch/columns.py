@@ -110,13 +110,15 @@ def copy_value(value: Any) -> Any:
 def validate_batch_output(output: object, stage_name: str, row_count: int) -> Columns:
     """Return the result of a batch call as columns, or raise `StageContractError`.
 
+    None raises `StageOutputError` instead, because one input of the batch can cause it.
+
     Row `index` has `output[name][index]` in each column, whatever the other rows have.
     """
     if not isinstance(output, Mapping) or not output:
         actual = "an empty dict" if isinstance(output, Mapping) else type(output).__name__
         is_table = hasattr(output, "columns")
         remedy = ". Return {name: table[name].to_numpy() for name in column_names}" * is_table
-        raise StageContractError(
+        raise (StageOutputError if output is None else StageContractError)(
             f"stage {stage_name!r} returned {actual}; map_batches expects a dict of arrays{remedy}"
         )
     columns = Columns({name: _convert_column(values) for name, values in output.items()})

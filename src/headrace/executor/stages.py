@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
-from headrace.errors import StageContractError
+from headrace.errors import StageContractError, StageOutputError
 from headrace.executor.failures.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.executor.instances import StageInstance, construct_instance
 from headrace.executor.runners.groups import GroupIterator
@@ -263,4 +263,5 @@ def _build_type_error(
     message = f"{subject} {verb} {type(value).__name__}; {method} expects {expected}"
     if inspect.iscoroutine(value) or inspect.isasyncgen(value):
         message += ". Pass the async function itself to map or flat_map, with fn_args if needed."
-    return StageContractError(message)
+    # A function that has caught an input's error, or has no `return` for it, gives None.
+    return StageOutputError(message) if value is None else StageContractError(message)
