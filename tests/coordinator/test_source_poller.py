@@ -209,18 +209,18 @@ def test_appended_rows_equal_those_of_an_ordinary_job(watch, tmp_path, suffix, c
 
 
 def test_invalid_value_is_a_notice_until_it_is_corrected(watch, tmp_path):
-    def write_manifest(time_ms):
-        values = {"id": ["a"], "uri": ["clip"], "time": pa.array([time_ms], pa.timestamp("ms"))}
+    def write_manifest(title):
+        values = {"id": ["a"], "uri": ["clip"], "title": pa.array([title]).view(pa.string())}
         pq.write_table(pa.table(values), tmp_path / "inputs.parquet")
 
     table = watch("inputs.parquet")
-    write_manifest(10**18)
+    write_manifest(b"\xff")
     table.poll()
     for _ in range(2):
         assert table.poll() == [] and "inputs.parquet" in table.result.notice
     table = watch("inputs.parquet", is_recovered=True)
     assert not table.live
 
-    write_manifest(0)
+    write_manifest(b"valid")
 
     assert table.settle() == ["a"]
