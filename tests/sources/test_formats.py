@@ -4,12 +4,14 @@ import gzip
 import re
 import uuid
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+import headrace as hr
 from headrace.errors import ManifestError
 from headrace.pipeline.readers import read_manifest
 from headrace.protocol.messages.source import ManifestSource
@@ -188,3 +190,37 @@ def test_text_manifest_leaves_no_reference_cycles(tmp_path):
         gc.garbage.clear()
 
     assert not modules & {"headrace.sources.delimited", "headrace.sources.columns"}
+
+
+LAST_SECOND = 253402300799
+
+
+@pytest.mark.parametrize(
+    ("value_type", "number", "expected"),
+    [
+        (pa.timestamp("ms", "Europe/Berlin"), LAST_SECOND * 1000, np.datetime64(LAST_SECOND, "s")),
+        (pa.timestamp("us"), 2**63 - 1, np.datetime64(2**63 - 1, "us")),
+        (pa.timestamp("us"), 1 - 2**63, np.datetime64(1 - 2**63, "us")),
+        (pa.date32(), 2**31 - 1, np.datetime64(2**31 - 1, "D")),
+        (pa.duration("s"), 10**15, np.timedelta64(10**15, "s")),
+    ],
+)
+def test_time_beyond_the_range_of_datetime_fails_no_row(tmp_path, value_type, number, expected):
+    times = pa.array([0, number], value_type)
+    columns = {
+        "id": ["a", "b"],
+        "time": times,
+        "list": pa.ListArray.from_arrays([0, 1, 2], times),
+        "struct": pa.StructArray.from_arrays([times], ["key"]),
+        "map": pa.MapArray.from_arrays([0, 1, 2], ["key", "key"], times),
+    }
+    pq.write_table(table := pa.table(columns), tmp_path / "m.parquet")
+
+    for pipeline in (
+        hr.read_manifest(tmp_path / "m.parquet", id_column="id"),
+        hr.from_items(table, id_column="id"),
+    ):
+        rows = read_unique_rows(pipeline.source, tmp_path)
+        for row, value in zip(rows, [times[0].as_py(), expected], strict=True):
+            values = [value, [value], {"key": value}, [("key", value)]]
+            assert [row[name] for name in list(columns)[1:]] == values

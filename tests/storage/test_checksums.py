@@ -1,6 +1,7 @@
 """`fetch(checksum_column=)` on every store, and for objects above the memory budget."""
 
 import hashlib
+import json
 import os
 
 import pytest
@@ -84,6 +85,20 @@ def test_video_above_the_budget_is_verified_to_its_last_byte(mode, tmp_path):
 
     assert [os.path.basename(row["uri"]) for row in rows] == ["valid"] * 5
     assert checksum in messages[str(tmp_path / "damaged")]
+
+
+@pytest.mark.slow
+def test_json_row_without_the_key_gets_an_error_entry(tmp_path):
+    (tmp_path / "object").write_bytes(CONTENT)
+    rows = [{"id": index, "uri": "object", "checksum": MD5} for index in range(5)]
+    del rows[0]["checksum"]
+    (tmp_path / "m.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    objects = hr.read_manifest(tmp_path / "m.jsonl", id_column="id")
+
+    rows, messages = run_pipeline(objects.fetch(checksum_column="checksum"), tmp_path)
+
+    assert (len(rows), list(messages)) == (4, ["0"])
+    assert "checksum_column='checksum'" in messages["0"]
 
 
 @pytest.mark.slow

@@ -4,7 +4,7 @@ import hashlib
 import re
 from dataclasses import dataclass
 
-from headrace.errors import ConfigurationError, ManifestError, StorageError
+from headrace.errors import ConfigurationError, StorageError
 from headrace.pipeline.functions import Row
 
 # Without a prefix, the length shows the algorithm.
@@ -51,7 +51,8 @@ class ChecksumVerifier:
 
     def _parse_checksum(self, row: Row) -> tuple[str, str]:
         if self.checksum_column not in row:
-            raise ManifestError(
+            # A JSON object omits a null. If every row fails so, the failure policy stops the job.
+            raise LookupError(
                 f"fetch needs the column checksum_column={self.checksum_column!r}; the row has "
                 f"{[name for name in row if name != 'data']}"
             )

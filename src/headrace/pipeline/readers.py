@@ -1,6 +1,7 @@
 """The functions that start a pipeline. The coordinator does the reading."""
 
 import os
+import sys
 from collections.abc import Iterable
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
@@ -18,7 +19,7 @@ from headrace.protocol.messages.source import (
     WebDatasetSource,
 )
 from headrace.sources.shard_ids import get_parameter_name, list_parameters
-from headrace.sources.specs import build_item_source
+from headrace.sources.specs import RowConverter, build_item_source
 from headrace.sources.versions import is_http
 from headrace.sources.webdataset import load_sample
 from headrace.storage.uri import normalize_uri
@@ -125,7 +126,8 @@ def from_items(items: Iterable[Any], *, id_column: str | None = None) -> Pipelin
             derived from the item's content.
     """
     classes: set[type] = set()
-    source = build_item_source(_convert_table(items), id_column, compute_digest, classes)
+    rows, replace_missing = _convert_table(items), _build_missing_value_replacer(items)
+    source = build_item_source(rows, id_column, compute_digest, classes, replace_missing)
     return Pipeline(source, item_classes=frozenset(classes))
 
 
@@ -136,17 +138,39 @@ def _convert_table(items: Any) -> Any:
     if not hasattr(items, "columns"):  # A single column iterates over its values.
         return items
     if hasattr(items, "reset_index"):  # pandas, whose cells can hold any object.
-        # An unnamed index is a position, on which an input's identity must not depend.
-        names = [name for name in items.index.names if name and name not in items.columns]
-        return (items.reset_index(names) if names else items).to_dict("records")
+        return _reset_named_index(items).to_dict("records")
     import pyarrow as pa
 
+    from headrace.sources.arrow_values import convert_values
+
     try:
-        return pa.table(items).to_pylist()
+        table = pa.table(items)
+        columns = dict(zip(table.column_names, map(convert_values, table.columns), strict=True))
+        return [{key: item[index] for key, item in columns.items()} for index in range(len(table))]
     except (TypeError, ValueError, pa.ArrowException) as error:
         raise ManifestError(
             f"cannot read the rows of the {type(items).__name__}: {error}"
         ) from error
+
+
+def _reset_named_index(frame: Any) -> Any:
+    """An unnamed index is a position, on which an input's identity must not depend."""
+    names = [name for name in frame.index.names if name and name not in frame.columns]
+    return frame.reset_index(names) if names else frame
+
+
+def _build_missing_value_replacer(items: Any) -> RowConverter | None:
+    """pandas has NaN or NaT for a missing value of any type. Only among numbers is that a value."""
+    pandas = sys.modules.get("pandas")
+    if not (pandas and isinstance(items, pandas.DataFrame)):
+        return None
+    columns = _reset_named_index(items).items()
+    names = [name for name, item in columns if item.dtype.kind not in "fc" and item.hasnans]
+
+    def replace_missing_values(row: dict[str, Any]) -> dict[str, Any]:
+        return row | {name: None for name in names if pandas.isna(row[name]) is True}
+
+    return replace_missing_values if names else None
 
 
 def _check_column_names(id_column: object, uri_column: object, version_column: object) -> None:

@@ -18,6 +18,7 @@ from headrace.digests import (
     sum_json_fields,
 )
 from headrace.protocol.messages.job import InputRecord
+from headrace.sources.arrow_values import convert_values
 from headrace.sources.columns import (
     JSON_COLUMN,
     LISTING_COLUMNS,
@@ -240,7 +241,7 @@ def _convert_column(column: pa.Array) -> Any:
     target_type = _replace_nanoseconds(column.type)
     if target_type != column.type:
         column = pc.cast(column, target_type, safe=False)
-    return column.to_pylist()
+    return convert_values(column)
 
 
 def _replace_nanoseconds(value_type: pa.DataType) -> pa.DataType:

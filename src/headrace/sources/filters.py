@@ -4,6 +4,7 @@ That file holds function names and literal values, so decoding it runs no code o
 """
 
 import re
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
@@ -34,19 +35,22 @@ def encode_filter(expression: object) -> RowFilter:
         raise ConfigurationError(
             f"filter={expression} cannot be serialized; refer to its columns by name: {error}"
         ) from None
-    schema = pa.ipc.open_file(buffer).schema
-    column_names, skipped_count, path_length = [], 0, 1
-    for kind, value in _NODE_PATTERN.findall(schema.to_string(truncate_metadata=False)):
+    data = buffer.to_pybytes()
+    for kind, value in _list_nodes(data):
         if kind == "call":
             _check_function(value)
-        elif kind == "nested_field_ref":
-            path_length = int(value)
-        elif skipped_count:
-            skipped_count -= 1
-        else:
-            column_names.append(value)
-            skipped_count, path_length = path_length - 1, 1
-    return RowFilter(buffer.to_pybytes(), tuple(dict.fromkeys(column_names)))
+    return RowFilter(data, tuple(dict.fromkeys(path[0] for path in list_field_paths(data))))
+
+
+def list_field_paths(expression: bytes) -> list[tuple[str, ...]]:
+    """Return each column that `expression` names, with the names of its nested fields."""
+    nodes, paths = iter(_list_nodes(expression)), []
+    for kind, value in nodes:
+        if kind == "nested_field_ref":
+            paths.append(tuple(name for _, name in islice(nodes, int(value))))
+        elif kind == "field_ref":
+            paths.append((value,))
+    return paths
 
 
 def decode_filter(row_filter: RowFilter) -> pc.Expression:
@@ -62,10 +66,17 @@ def evaluate_filter(expression: pc.Expression, rows: pa.Table) -> NDArray[np.boo
         acero.Declaration("project", acero.ProjectNodeOptions([expression])),
     ]
     result = acero.Declaration.from_sequence(nodes).to_table(use_threads=False).column(0)
-    if result.type not in (pa.bool_(), pa.null()):
+    if result.null_count == len(result):  # pandas stores a column without values as float64.
+        return np.zeros(len(result), np.bool_)
+    if result.type != pa.bool_():
         raise ValueError(f"its result has type {result.type}; expected bool")
-    is_selected: NDArray[np.bool_] = result.cast(pa.bool_()).fill_null(False).to_numpy()
+    is_selected: NDArray[np.bool_] = result.fill_null(False).to_numpy()
     return is_selected
+
+
+def _list_nodes(expression: bytes) -> list[tuple[str, str]]:
+    schema = pa.ipc.open_file(pa.py_buffer(expression)).schema
+    return _NODE_PATTERN.findall(schema.to_string(truncate_metadata=False))
 
 
 def _check_function(name: str) -> None:

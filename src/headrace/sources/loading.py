@@ -1,7 +1,6 @@
 """Reduction of each kind of source to a list of fragments."""
 
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import islice
 from typing import assert_never
@@ -14,7 +13,6 @@ from headrace.protocol.messages.source import (
     ItemSource,
     ManifestSource,
     ResultSource,
-    Selection,
 )
 from headrace.sources.columns import (
     LISTING_COLUMNS,
@@ -26,14 +24,11 @@ from headrace.sources.file_stamps import FileStamps
 from headrace.sources.fragments import Fragment, build_spooled_fragment
 from headrace.sources.listing import expand_pattern
 from headrace.sources.manifest_files import load_manifest_files
-from headrace.sources.selection import apply_selection, list_stored_names
+from headrace.sources.selection import apply_selection
 from headrace.sources.spool import Spool
 from headrace.sources.versions import (
     ListedFile,
 )
-
-# Each thread holds a few decoded blocks.
-_SELECTION_THREAD_COUNT = 8
 
 
 def load_fragments(
@@ -44,11 +39,11 @@ def load_fragments(
     """Return the fragments of `source` in position order, with copies or conversions in `spool`."""
     match source:
         case ManifestSource():
-            return _select_inputs(load_manifest_files(source, spool), source.selection)
+            return apply_selection(load_manifest_files(source, spool), source.selection)
         case DeltaSource():
             from headrace.sources.delta import load_delta_table
 
-            return _select_inputs(load_delta_table(source, spool), source.selection)
+            return apply_selection(load_delta_table(source, spool), source.selection)
         case ResultSource():
             from headrace.sources.results import load_results
 
@@ -77,16 +72,6 @@ def refine_listing(listing: Fragment, spool: Spool, stamps: FileStamps) -> Fragm
 def iterate_listed_files(batch: pa.RecordBatch) -> Iterator[ListedFile]:
     """`batch` has rows of the fragment of a `FileSource`."""
     return map(ListedFile, *(batch[name].to_pylist() for name in ("uri", *LISTING_COLUMNS)))
-
-
-def _select_inputs(fragments: list[Fragment], selection: Selection) -> list[Fragment]:
-    if selection == Selection():
-        return fragments
-    with ThreadPoolExecutor(_SELECTION_THREAD_COUNT) as pool:
-        names = list(pool.map(list_stored_names, fragments))
-        all_names = dict.fromkeys(name for item in names for name in item)
-        select = partial(apply_selection, selection=selection, all_names=all_names)
-        return list(pool.map(select, fragments, names))
 
 
 def _spool_listing(

@@ -20,6 +20,7 @@ from headrace.batch.columns import Columns, Record, Row
 from headrace.batch.foreign import build_object_column
 from headrace.errors import StorageError, TableError
 from headrace.protocol.messages.source import ResultSource
+from headrace.sources.arrow_values import convert_values
 from headrace.sources.cached_shards import CachedVersion
 from headrace.sources.row_cache import RowCache, ScatteredRowsError
 from headrace.sources.row_locator import RowLocator, RowRun
@@ -292,27 +293,11 @@ def _convert_column(array: pa.Array) -> np.ndarray:
     while pa.types.is_list(leaf_type):
         leaf_type = leaf_type.value_type
     if not _is_numeric(leaf_type):
-        try:
-            return build_object_column(array.to_pylist())
-        except OverflowError:  # The rows belong to several inputs, so none may fail the others.
-            return build_object_column(list(map(_convert_scalar, array)))
+        return build_object_column(convert_values(array))
     rows = (_convert_dense_array(array.slice(index, 1)) for index in range(len(array)))
     return build_object_column(
         [array[i].as_py() if r is None else r[0] for i, r in enumerate(rows)]
     )
-
-
-def _convert_scalar(scalar: pa.Scalar) -> object:
-    """Like `as_py`, but a time outside the years 1 to 9999 becomes a `numpy.datetime64`."""
-    try:
-        return scalar.as_py()
-    except OverflowError:
-        if isinstance(scalar, pa.StructScalar):
-            return {name: _convert_scalar(field) for name, field in scalar.items()}
-        if isinstance(scalar, pa.ListScalar):
-            return list(map(_convert_scalar, scalar.values))
-        unit = scalar.type.unit if isinstance(scalar, pa.TimestampScalar) else "D"
-        return np.array(scalar.value, f"datetime64[{unit}]")[()]
 
 
 def _convert_dense_array(array: pa.Array) -> np.ndarray | None:

@@ -1,25 +1,28 @@
-"""Applies a source's `columns` and `filter` to a fragment, and finds its `unique_by` columns."""
+"""Applies a source's `columns` and `filter` to its fragments, and finds the `unique_by` columns.
+
+Names and types are those of the whole source, so it does not matter how files divide the rows.
+"""
 
 import math
 import re
 from collections.abc import Collection, Iterator
-from contextlib import closing, suppress
-from dataclasses import replace
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+from dataclasses import dataclass, replace
 from functools import partial
-from itertools import accumulate, islice, product
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-from numpy.typing import NDArray
 
 from headrace.partitions import group_batches
 from headrace.protocol.messages.source import RowFilter, Selection
 from headrace.sources.blocks import Block
 from headrace.sources.columns import JSON_COLUMN, find_column, normalize_name
 from headrace.sources.failures import translate_errors
-from headrace.sources.filters import decode_filter, evaluate_filter
+from headrace.sources.filter_types import evaluate_with_nulls, promote_table, widen_type
+from headrace.sources.filters import decode_filter, list_field_paths
 from headrace.sources.fragments import Fragment, RowGroup, read_footer
 from headrace.storage.threads import prefetch_items
 from headrace.units import MIB
@@ -28,10 +31,8 @@ from headrace.units import MIB
 _ADDED_COLUMNS = ("input_id", "uri")
 # Each evaluation builds the hash table of an `isin` again.
 _FILTER_BYTES = 32 * MIB
-_NULL_COLUMN_TYPES = (
-    *(pa.string(), pa.int64(), pa.float64(), pa.bool_()),
-    *(pa.timestamp("us"), pa.timestamp("us", "UTC"), pa.list_(pa.string())),
-)
+# Each thread holds a few decoded blocks.
+_THREAD_COUNT = 8
 _MAX_DISPLAYED_FILTER_LENGTH = 300
 _FRACTION_PATTERN = re.compile(r"-?\d+\.\d+")
 _CAST_OPTION_PATTERN = re.compile(r", allow_\w+=false")
@@ -41,47 +42,70 @@ _CAST_REMEDY = (
 )
 
 
-def list_stored_names(fragment: Fragment) -> list[str]:
-    """Return the columns of the user's file, or the keys of all its JSON objects."""
-    if not fragment.row_groups:
-        return []
+@dataclass
+class _File:
+    """A fragment with rows. `stored_names` are its columns, or the keys of all its JSON objects."""
+
+    fragment: Fragment
+    stored_schema: pa.Schema
+    stored_names: list[str]
+    # With those of its partition, and those that only other files have.
+    names: list[str]
+
+
+def apply_selection(fragments: list[Fragment], selection: Selection) -> list[Fragment]:
+    """Return `fragments` with only the selected rows and columns, or raise `ManifestError`."""
+    if selection == Selection():
+        return fragments
+    with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+        files = list(pool.map(_describe_file, (item for item in fragments if item.row_groups)))
+        spellings = {normalize_name(name): name for file in files for name in file.names}
+        for file in files:
+            _add_missing_columns(file, spellings, selection)
+        if row_filter := selection.filter:
+            schemas = list(pool.map(partial(_find_filter_schema, row_filter), files))
+            types = {
+                name: list(dict.fromkeys(schema.field(name).type for schema in schemas))
+                for name in row_filter.columns
+            }
+            row_groups = pool.map(partial(_filter_rows, row_filter, types), files, schemas)
+            for file, groups in zip(files, row_groups, strict=True):
+                file.fragment = replace(file.fragment, row_groups=groups)
+        selected = pool.map(partial(_finish_fragment, selection), files)
+        return [next(selected) if fragment.row_groups else fragment for fragment in fragments]
+
+
+def _describe_file(fragment: Fragment) -> _File:
     with translate_errors(fragment.name):
-        names = read_footer(fragment.file)[0].names
-        return _list_json_keys(fragment) if JSON_COLUMN in names else names
+        schema = read_footer(fragment.file)[0]
+        fragment = replace(fragment, is_json=JSON_COLUMN in schema.names)
+        names = _list_json_keys(fragment) if fragment.is_json else schema.names
+    return _File(fragment, schema, names, list(dict.fromkeys([*names, *fragment.partition])))
 
 
-def apply_selection(
-    fragment: Fragment, stored_names: list[str], selection: Selection, all_names: Collection[str]
-) -> Fragment:
-    """Return `fragment` with only the selected rows and columns, or raise `ManifestError`.
+def _add_missing_columns(file: _File, spellings: dict[str, str], selection: Selection) -> None:
+    """A column that only other files have is null. Spark omits such a key from a JSON object."""
+    own_names = {*map(normalize_name, file.names), *_ADDED_COLUMNS}
+    missing_names = {key: name for key, name in spellings.items() if key not in own_names}
+    file.names += missing_names.values()
+    if not file.fragment.is_json:
+        filter_names = selection.filter.columns if selection.filter else ()
+        used_names = (*filter_names, *selection.unique_by, *(selection.columns or ()))
+        keys = map(normalize_name, used_names)
+        nulls = {missing_names[key]: None for key in keys if key in missing_names}
+        file.fragment = replace(file.fragment, partition=file.fragment.partition | nulls)
 
-    Args:
-        stored_names: The result of `list_stored_names`.
-        all_names: Those of all fragments. Spark omits a JSON key whose value is null, so a file
-            may lack it in all rows.
-    """
-    if not fragment.row_groups:
-        return fragment
+
+def _finish_fragment(selection: Selection, file: _File) -> Fragment:
+    fragment = file.fragment
     with translate_errors(fragment.name):
-        stored_schema = read_footer(fragment.file)[0]
-        is_json = JSON_COLUMN in stored_schema.names
-        names = list(dict.fromkeys([*stored_names, *fragment.partition]))
-        if is_json:
-            own_names = {*map(normalize_name, names), *_ADDED_COLUMNS}
-            spellings = {normalize_name(name): name for name in all_names}
-            names += [name for key, name in spellings.items() if key not in own_names]
-        unique_columns = [find_column(names, "unique_by", name) for name in selection.unique_by]
-        fragment = replace(fragment, is_json=is_json)
-        selected_fragment = replace(fragment, unique_columns=unique_columns)
-        if selection.columns is not None:
-            selected_fragment = _select_columns(selected_fragment, names, selection.columns)
-        if selection.filter is not None:
-            fragment = replace(fragment, row_groups=_filter_rows(fragment, names, selection.filter))
-        unique_types = [
-            _find_key_type(fragment, stored_schema, name) if name in stored_names else pa.null()
-            for name in unique_columns
-        ]
-    return replace(selected_fragment, row_groups=fragment.row_groups, unique_types=unique_types)
+        names = [find_column(file.names, "unique_by", name) for name in selection.unique_by]
+        find_type = partial(_find_key_type, fragment, file.stored_schema)
+        types = [find_type(name) if name in file.stored_names else pa.null() for name in names]
+        fragment = replace(fragment, unique_columns=names, unique_types=types)
+        if selection.columns is None:
+            return fragment
+        return _select_columns(fragment, file.names, selection.columns)
 
 
 def _find_key_type(fragment: Fragment, stored_schema: pa.Schema, name: str) -> pa.DataType:
@@ -138,30 +162,36 @@ def _select_columns(
     )
 
 
-def _filter_rows(
-    fragment: Fragment, names: Collection[str], row_filter: RowFilter
-) -> list[RowGroup]:
-    """Return the row groups of `fragment` that have selected rows, with their masks."""
-    expression = decode_filter(row_filter)
-    stored_names = {name: find_column(names, "filter", name) for name in row_filter.columns}
-    iterate_tables = partial(_iterate_tables, fragment, stored_names)
-    try:
-        tables = iterate_tables()
-        if fragment.is_json:
+def _find_filter_schema(row_filter: RowFilter, file: _File) -> pa.Schema:
+    """Return the types of the columns that the filter names, under those names."""
+    fragment = file.fragment
+    with translate_errors(fragment.name):
+        stored_names = _find_filter_columns(row_filter, file)
+        if not fragment.is_json:
+            partition = pa.RecordBatch.from_pylist([fragment.partition]).schema
+            schema = pa.schema([*file.stored_schema, *partition])
+            return pa.schema({key: schema.field(name).type for key, name in stored_names.items()})
+        with _explain_errors(row_filter, fragment):
             # A batch in which a key is always null or an integer has another type.
-            schemas = list({table.schema for table in tables})
-            schema = pa.unify_schemas(schemas, promote_options="permissive")
-            tables = (_promote_table(table, schema) for table in iterate_tables())
+            schemas = dict.fromkeys(item.schema for item in _iterate_tables(fragment, stored_names))
+            return pa.unify_schemas(list(schemas), promote_options="permissive")
+
+
+def _filter_rows(
+    row_filter: RowFilter, types: dict[str, list[pa.DataType]], file: _File, schema: pa.Schema
+) -> list[RowGroup]:
+    """Return the row groups that have selected rows. `types` are those of all files."""
+    expression, paths = decode_filter(row_filter), list_field_paths(row_filter.expression)
+    fragment = file.fragment
+    with translate_errors(fragment.name), _explain_errors(row_filter, fragment):
+        tables = _iterate_tables(fragment, _find_filter_columns(row_filter, file))
+        if fragment.is_json:
+            tables = (promote_table(table, schema) for table in tables)
         batches = (batch for table in tables for batch in table.to_batches())
         tables = prefetch_items(group_batches(batches, _FILTER_BYTES))
-        masks = [pa.array(_evaluate_with_nulls(expression, table)) for table in tables]
-    except (pa.ArrowException, ValueError) as error:
-        text = _CAST_OPTION_PATTERN.sub("", " ".join(str(expression).split()))
-        text = text[:_MAX_DISPLAYED_FILTER_LENGTH]
-        needs_cast = fragment.is_delimited and isinstance(error, pa.ArrowNotImplementedError)
-        raise ValueError(
-            f"cannot apply filter={text}: {error}{_CAST_REMEDY if needs_cast else ''}"
-        ) from None
+        if fragment.is_json:
+            tables = (_convert_integers(table, types) for table in tables)
+        masks = [pa.array(evaluate_with_nulls(expression, item, paths, types)) for item in tables]
     mask, row_groups = pa.concat_arrays(masks), []
     starts = accumulate((group.row_count for group in fragment.row_groups), initial=0)
     for group, start in zip(fragment.row_groups, starts, strict=False):
@@ -172,23 +202,29 @@ def _filter_rows(
     return row_groups
 
 
-def _evaluate_with_nulls(expression: pc.Expression, rows: pa.Table) -> NDArray[np.bool_]:
-    """Give each column without a value a type that `expression` accepts. Any has one result."""
+def _convert_integers(rows: pa.Table, types: dict[str, list[pa.DataType]]) -> pa.Table:
+    """JSON has one type of number, so integers are floats if another file has those."""
+    fields = {item.name: widen_type(item.type, types.get(item.name, ())) for item in rows.schema}
+    with suppress(pa.ArrowException):  # An integer above 2^53 has no equal float.
+        return promote_table(rows, pa.schema(fields))
+    return rows
+
+
+@contextmanager
+def _explain_errors(row_filter: RowFilter, fragment: Fragment) -> Iterator[None]:
     try:
-        return evaluate_filter(expression, rows)
-    except pa.ArrowException:
-        untyped_indexes = [i for i, field in enumerate(rows.schema) if field.type == pa.null()]
-        # pandas stores a column without values as float64.
-        empty_indexes = [i for i, item in enumerate(rows.columns) if item.null_count == len(rows)]
-        for indexes in filter(None, (untyped_indexes, empty_indexes)):
-            combinations = product(_NULL_COLUMN_TYPES, repeat=len(indexes))
-            for types in islice(combinations, len(_NULL_COLUMN_TYPES) ** 3):
-                for index, column_type in zip(indexes, types, strict=True):
-                    column = pa.nulls(len(rows), column_type)
-                    rows = rows.set_column(index, rows.column_names[index], column)
-                with suppress(pa.ArrowException):
-                    return evaluate_filter(expression, rows)
-        raise
+        yield
+    except (pa.ArrowException, ValueError) as error:
+        text = _CAST_OPTION_PATTERN.sub("", " ".join(str(decode_filter(row_filter)).split()))
+        text = text[:_MAX_DISPLAYED_FILTER_LENGTH]
+        needs_cast = fragment.is_delimited and isinstance(error, pa.ArrowNotImplementedError)
+        raise ValueError(
+            f"cannot apply filter={text}: {error}{_CAST_REMEDY if needs_cast else ''}"
+        ) from None
+
+
+def _find_filter_columns(row_filter: RowFilter, file: _File) -> dict[str, str]:
+    return {name: find_column(file.names, "filter", name) for name in row_filter.columns}
 
 
 def _iterate_tables(fragment: Fragment, stored_names: dict[str, str]) -> Iterator[pa.Table]:
@@ -219,7 +255,3 @@ def _build_array(name: str, values: pa.Array | list[Any]) -> pa.Array:
         pa.float16(): pa.float32(),
     }
     return values.cast(plain_types.get(values.type, values.type))
-
-
-def _promote_table(table: pa.Table, schema: pa.Schema) -> pa.Table:
-    return pa.concat_tables([schema.empty_table(), table], promote_options="permissive")

@@ -29,6 +29,8 @@ MAX_LITERAL_ID_LENGTH = 200
 # The id of an item with a reference cycle through a set covers this many levels of nested sets.
 _MAX_CYCLIC_SET_DEPTH = 3
 
+RowConverter = Callable[[dict[str, Any]], dict[str, Any]]
+
 _SCALAR_TYPES = frozenset([str, int, float, bool, type(None)])
 
 
@@ -67,13 +69,14 @@ def build_item_source(
     id_column: str | None,
     compute_digest: Callable[[object], str],
     classes: set[type] | None = None,
+    convert_row: RowConverter | None = None,
 ) -> ItemSource:
     """Pickle each of `items` as a row. An item that is not a mapping becomes {"item": item}.
 
     Without `id_column`, the id is the item's "input_id", else its "uri", else it is derived from
     the content. An index would make an edited list inherit the outcomes of the previous one.
     `compute_digest` returns the hexadecimal digest of any object. `classes` receives the classes
-    of the objects in the rows.
+    of the objects in the rows. `convert_row` changes no id or version, since tables store those.
     """
     if isinstance(items, str | bytes | Mapping):
         raise ManifestError(f"items must be a list or an iterator, not {type(items).__name__}")
@@ -88,10 +91,14 @@ def build_item_source(
         if isinstance(chosen_id := row.get("input_id"), str):
             has_uri_ids &= remove_credentials(chosen_id) == chosen_id
         try:
+            if convert_row and "uri" in row:
+                row["uri"] = convert_row(row)["uri"]
             if row.get("uri"):
                 row["uri"] = normalize_uri(row["uri"])
             input_id = row["input_id"] = _choose_id(row, id_column, occurrence_counts)
             pickled_row, version = _encode_row(row, compute_digest, classes)
+            if convert_row:
+                pickled_row = _encode_row(row := convert_row(row), compute_digest, classes)[0]
         except (TypeError, ValueError, pickle.PicklingError) as error:
             raise ManifestError(f"items[{index}]: {error}") from error
         # The coordinator compares pickles, and equal values can have different ones.
