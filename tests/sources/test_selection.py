@@ -278,7 +278,6 @@ def test_parquet_file_may_have_no_value_of_a_filtered_column(
     assert read_ids(source, tmp_path) == ["a"]
 
 
-@pytest.mark.xfail(reason="no struct type is tried", raises=ManifestError, strict=True)
 def test_json_file_may_lack_the_object_whose_field_is_filtered(tmp_path):
     (tmp_path / "a.jsonl").write_text(json.dumps({"id": "a", "size": {"width": 1}}))
     (tmp_path / "b.jsonl").write_text(json.dumps({"id": "b"}))
