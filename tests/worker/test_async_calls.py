@@ -6,7 +6,7 @@ from headrace.protocol.messages.control import StartRun
 from headrace.protocol.messages.executor import RunTask, TaskDone
 from headrace.protocol.messages.job import StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.messages.segment import Segment
-from headrace.units import GIB
+from headrace.units import GIB, MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.pools.pool_set import PoolSet
@@ -39,3 +39,20 @@ def test_frequent_refusals_halve_the_calls_until_they_stop(
 def test_shortage_of_memory_keeps_the_calls_of_an_executor_without_rows(pool):
     assert not pool.reduce_working_set(pool.add_executor(), need_bytes=1)
     assert pool.get_call_count() == 256
+
+
+@pytest.mark.parametrize(
+    ("is_retiring", "heap_bytes", "expected"),
+    [(True, 30 * MIB, True), (False, 30 * MIB, False), (True, 600 * MIB, False)],
+    ids=["retiring", "healthy", "fits-once"],
+)
+def test_rows_do_not_wait_for_the_calls_of_a_retiring_executor(
+    pool, is_retiring, heap_bytes, expected
+):
+    executor = pool.add_executor()
+    executor.record_ready(heap_bytes)
+    executor.add_task(RunTask(1, [Segment(1, 1, "hanging", (), 1, 0, 100)], 1))
+    executor.is_retiring = is_retiring
+    pool.queue.extend([Segment(2, 2, "valid", (), 1, 0, 100)])
+
+    assert pool.needs_executor() == expected

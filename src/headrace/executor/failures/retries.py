@@ -4,8 +4,6 @@ Without this, one refused row would restart its whole input, and a long input wo
 """
 
 import functools
-import io
-import math
 import sys
 import time
 from collections import defaultdict, deque
@@ -14,14 +12,16 @@ from dataclasses import dataclass
 from random import Random
 from typing import Any, Protocol, TypeVar
 
-import numpy as np
-
-from headrace.batch.columns import IMMUTABLE_TYPES, Row
+from headrace.batch.columns import Row
 from headrace.executor.failures.classification import may_be_transient
-from headrace.executor.state_checks.isolation import isolate_row
+from headrace.executor.failures.row_snapshot import (
+    RowSnapshot,
+    estimate_copy_size,
+    is_immutable_row,
+)
+from headrace.executor.process.forks import exit_if_forked
 from headrace.protocol.messages.executor import RunTask
 from headrace.protocol.status_cell import NO_ATTEMPT
-from headrace.storage.reader import is_object_file
 from headrace.units import KIB, MIB
 
 T = TypeVar("T")
@@ -160,6 +160,7 @@ class CallRetries:
 
     def plan_retry(self, error: BaseException) -> float | None:
         """Return the delay before the next try of the call, or None if it has failed for good."""
+        exit_if_forked(error)
         if not may_be_transient(error):
             return None
         now_s, bucket = self._budget.clock.monotonic(), self._budget.buckets[type(error).__name__]
@@ -191,7 +192,11 @@ class CallRetries:
             self._bucket.has_recovered = True
 
     def repeat_call(
-        self, call: Callable[[], T], delay_s: float, sleep: Callable[[float], None]
+        self,
+        call: Callable[[], T],
+        delay_s: float,
+        sleep: Callable[[float], None],
+        may_repeat: Callable[[], bool] = lambda: True,
     ) -> T:
         """Retry a blocking call for which `plan_retry` has returned `delay_s`."""
         while True:
@@ -199,7 +204,7 @@ class CallRetries:
             try:
                 result = call()
             except Exception as error:
-                if (next_delay_s := self.plan_retry(error)) is None:
+                if (next_delay_s := self.plan_retry(error)) is None or not may_repeat():
                     raise
                 delay_s = next_delay_s
             else:
@@ -241,40 +246,40 @@ class RetryingFunction:
         self._copy_allowance_s = _COPY_ALLOWANCE_S
 
     def call_function(self, row: Row) -> Any:
-        start_s = None
         may_copy = self._copy_allowance_s > 0 or self._budget.expects_failures
-        if may_copy and (copy := self._copy_row(row)) is not None:
-            original, start_s = copy, time.monotonic()
-        elif self._has_other_rows:
-            original = row.copy()
-        else:
+        snapshot = self._take_snapshot(row) if may_copy else None
+        if not (snapshot or self._has_other_rows):
             return self._function(row)
+        original, start_s = ({}, time.monotonic()) if snapshot else (row.copy(), None)
         try:
             return self._function(row)
         except Exception as error:
-            if start_s is None and not _is_immutable(original):
+            if not (snapshot or is_immutable_row(original)):
                 raise
+            snapshot = snapshot or RowSnapshot(original)
             retries = CallRetries(self._budget, has_other_rows=self._has_other_rows)
-            if (delay_s := retries.plan_retry(error)) is None or not self._prepare_call(original):
+            delay_s = retries.plan_retry(error)
+            if delay_s is None or not snapshot.rewind_values():
+                raise
+            if not self._prepare_call(snapshot.row):
                 raise
         finally:
             if start_s is not None:
                 self._copy_allowance_s += _COPY_SHARE * (time.monotonic() - start_s)
-        call = functools.partial(self._restore_and_call, row, original)
-        return retries.repeat_call(call, delay_s, self._sleep)
+        call = functools.partial(self._restore_and_call, row, snapshot)
+        return retries.repeat_call(call, delay_s, self._sleep, snapshot.rewind_values)
 
-    def _copy_row(self, row: Row) -> Row | None:
-        start_s, copy = time.thread_time(), None
+    def _take_snapshot(self, row: Row) -> RowSnapshot | None:
+        start_s = time.thread_time()
         is_needed = self._budget.is_retry and self._has_other_rows
         max_bytes = self._budget.max_copy_bytes if is_needed else _MAX_COPIED_ROW_BYTES
-        if _estimate_size(row) <= max_bytes:
-            copy = copy_values(row)
+        snapshot = RowSnapshot(row) if estimate_copy_size(row) <= max_bytes else None
         self._copy_allowance_s -= time.thread_time() - start_s
-        return copy
+        return snapshot
 
-    def _restore_and_call(self, row: Row, original: Row) -> Any:
+    def _restore_and_call(self, row: Row, snapshot: RowSnapshot) -> Any:
         row.clear()  # A filter passes this very dict on.
-        row.update(isolate_row(original.copy()))
+        row.update(snapshot.build_row())
         return self._repeat_function(row)
 
 
@@ -289,9 +294,10 @@ class HeldRows(deque[Any]):
         """Add a copy of `row` and return True, if there is room. Usually there is none."""
         if self._free_bytes > 0 and type(row) is dict:
             # The allowance for each row bounds their number.
-            self._free_bytes -= _estimate_size(row) + sum(map(sys.getsizeof, row.values())) + KIB
-            if self._free_bytes > 0 and (copy := copy_values(row)) is not None:
-                self.append(copy)  # The generator may reuse `row`.
+            self._free_bytes -= estimate_copy_size(row) + KIB
+            self._free_bytes -= sum(map(sys.getsizeof, row.values()))
+            if self._free_bytes > 0 and (snapshot := RowSnapshot(row)).is_independent:
+                self.append(snapshot.row)  # The generator may reuse `row`.
                 return True
         return False
 
@@ -327,28 +333,3 @@ def _resume_generator(held_rows: HeldRows, rows: Iterator[Any]) -> Iterator[Any]
     while held_rows:
         yield held_rows.popleft()
     yield from rows
-
-
-def copy_values(row: Row) -> Row | None:
-    """Return a copy that shares nothing mutable with `row`, or None if there can be none."""
-    copy = isolate_row(row.copy())
-    # `isolate_row` keeps what it cannot copy, such as a generator, which a call would consume.
-    shared_values = {name: value for name, value in row.items() if copy[name] is value}
-    return copy if _is_immutable(shared_values) else None
-
-
-def _is_immutable(row: Row) -> bool:
-    return all(
-        type(value) in IMMUTABLE_TYPES or isinstance(value, np.number | np.bool_)
-        for value in row.values()
-    )
-
-
-def _estimate_size(value: object, max_depth: int = 2) -> float:
-    """Return about the bytes that a copy of `value` takes. Only an object file can be copied."""
-    if isinstance(value, io.IOBase):
-        return 0 if is_object_file(value) else math.inf
-    if max_depth and isinstance(value, dict | list | tuple):
-        items = value.values() if isinstance(value, dict) else value
-        return sum([_estimate_size(item, max_depth - 1) for item in items])
-    return getattr(value, "nbytes", 0)

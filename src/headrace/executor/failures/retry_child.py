@@ -18,6 +18,7 @@ from headrace.executor.failures.classification import (
     is_input_fault,
 )
 from headrace.executor.failures.tracebacks import RemoteError, format_message, format_traceback
+from headrace.executor.process.forks import exit_if_forked, observe_forks
 from headrace.executor.process.observation import exempt_imports
 from headrace.executor.process.subprocesses import capture_subprocess_stderr
 from headrace.executor.stages import StageChain
@@ -83,7 +84,9 @@ def serve_parent() -> None:
         os.chdir(directory)
     call_id = 0
     capture_subprocess_stderr(lambda: str(call_id))
-    chain = StageChain([stage])
+    observe_forks()
+    chain = StageChain([stage], record_return=lambda _: exit_if_forked())
+    exit_if_forked()
     failure: CallFailure | None = None
     while True:
         connection.send_bytes(pickle_value(Reply(call_id, failure)))
@@ -94,4 +97,5 @@ def serve_parent() -> None:
                 connection.send_bytes(pickle_value(Reply(call_id, row)))
                 del row
         except BaseException as error:
+            exit_if_forked(error)
             failure = _describe_failure(error, str(call_id))

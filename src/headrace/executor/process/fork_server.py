@@ -8,7 +8,6 @@ control socket closes, this process kills all its descendants and exits.
 """
 
 import contextlib
-import errno
 import gc
 import importlib
 import json
@@ -20,11 +19,11 @@ import signal
 import socket
 import struct
 import sys
-import traceback
 from collections.abc import Callable
 from functools import partial
 from typing import NoReturn
 
+from headrace.executor.process.forks import exit_process
 from headrace.libc import (
     PR_SET_CHILD_SUBREAPER,
     PR_SET_PDEATHSIG,
@@ -197,24 +196,11 @@ def _call_with_frame_reserve(function: Callable[[], object]) -> None:
 
 
 def _run_and_exit(function: Callable[[], object]) -> NoReturn:
-    """Exit as the interpreter would after `function`, but without waiting for other threads."""
-    exit_code = 1
     try:
         function()
-        exit_code = 0
     except BaseException as error:
-        if isinstance(error, SystemExit) and isinstance(error.code, int | None):
-            exit_code = (error.code or 0) & 0xFF
-        elif isinstance(error, OSError) and error.errno == errno.ENOSYS:
-            # Gated calls fail with ENOSYS between the worker's death and the kill of its executors.
-            print(f"an executor exits, probably because its worker died: {error}", file=sys.stderr)
-        else:
-            traceback.print_exc()
-    finally:
-        for stream in (sys.stdout, sys.stderr):
-            with contextlib.suppress(Exception):
-                stream.flush()
-        os._exit(exit_code)
+        exit_process(error)
+    exit_process(None)
 
 
 def _disable_core_dumps() -> None:

@@ -1,5 +1,6 @@
 """Forwarding what stages print, labelled with the stage and the input."""
 
+import contextlib
 import io
 import os
 import sys
@@ -39,7 +40,8 @@ class _LogSink(io.RawIOBase):
         self._record_count += 1
         # A process that the stage has forked must not write to the executor's channel.
         if self._record_count > _MAX_RECORDS_PER_SECOND or os.getpid() != self._pid:
-            os.write(self._fd, escape_control_characters(text).encode())
+            with contextlib.suppress(OSError):  # A full disk or a closed pipe is no input's fault.
+                os.write(self._fd, escape_control_characters(text).encode())
         elif text := text.rstrip()[:_MAX_RECORD_CHARACTERS]:
             context = self._context
             record = LogRecord(stage=context.stage_name, input_id=context.input_id, text=text)
@@ -49,7 +51,6 @@ class _LogSink(io.RawIOBase):
 
 def capture_output(context: ExecutorContext) -> None:
     """Replace `sys.stdout` and `sys.stderr`. Native code keeps writing to the worker's streams."""
-    capture_subprocess_stderr(lambda: context.input_id)
     sys.stdout, sys.stderr = (
         io.TextIOWrapper(
             io.BufferedWriter(_LogSink(context, fd)),
@@ -59,3 +60,4 @@ def capture_output(context: ExecutorContext) -> None:
         )
         for fd in (1, 2)
     )
+    capture_subprocess_stderr(lambda: context.input_id)

@@ -19,6 +19,7 @@ from headrace.executor.process.allocator import postpone_full_collections, retai
 from headrace.executor.process.child_processes import share_stages
 from headrace.executor.process.code_references import observe_references
 from headrace.executor.process.context import ExecutorContext, sanitize_text
+from headrace.executor.process.forks import exit_if_forked, observe_forks
 from headrace.executor.process.logs import capture_output
 from headrace.executor.process.observation import (
     ImportObserver,
@@ -61,6 +62,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     copy_directory = Path(context.config.scratch_directory).with_name("copies")
     set_copy_cache(RangeCache(copy_directory, context.config.scratch_limit_bytes // 4))
     capture_output(context)
+    observe_forks()
     set_process_option(PR_SET_NAME, f"hr:{context.config.stages[0].name}".encode(errors="replace"))
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
     if runs_user_code := context.config.stages[0].kind not in ("fetch", "write"):
@@ -87,6 +89,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
             open_reports,
         ):
             runner = _construct_runner(context)
+            exit_if_forked()
         if runs_user_code:
             retain_large_blocks(context.config.budget_bytes)
         if any(stage.max_concurrency for stage in context.config.stages):
@@ -97,6 +100,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         context.send_message(Ready(context.measure_heap()))
         runner.serve_forever()
     except BaseException as error:
+        exit_if_forked(error)
         if not isinstance(error, HeadraceError):
             print(format_traceback(error), file=sys.stderr)
         message = f"stage {context.stage_name!r} raised {type(error).__name__}: {error}"

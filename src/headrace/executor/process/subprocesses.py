@@ -10,6 +10,7 @@ import os
 import re
 import select
 import subprocess
+import sys
 import threading
 import weakref
 from collections.abc import Callable
@@ -21,14 +22,18 @@ from headrace.storage.uri import redact_text
 _MAX_TAIL_BYTES = 2000
 # Redaction needs the start of a URL, so it reads more than the tail that is reported.
 _BUFFER_BYTES = 65536
-# The index of `stderr` among the positional parameters of `subprocess.Popen`.
-_STDERR_INDEX = 5
+# The indexes of `stdout` and `stderr` among the positional parameters of `subprocess.Popen`.
+_STDOUT_INDEX, _STDERR_INDEX = 4, 5
 
 
-class _StderrPipe:
-    """Copies what is written to `write_fd` to the worker's stderr, and keeps its end in `tail`."""
+class _OutputPipe:
+    """Copies what is written to `write_fd` to the worker's `log_fd`, and keeps its end in `tail`.
 
-    def __init__(self) -> None:
+    A subprocess that wrote to `log_fd` itself would fail on a full disk or a closed pipe.
+    """
+
+    def __init__(self, log_fd: int) -> None:
+        self._log_fd = log_fd
         self._read_fd, self.write_fd = os.pipe()
         os.set_blocking(self._read_fd, False)
         self._lock = threading.Lock()
@@ -37,14 +42,14 @@ class _StderrPipe:
         self.input_id = ""
         self.processes = weakref.WeakSet[Any]()
         self.failed_command: object = None
-        threading.Thread(target=self._copy_forever, name="subprocess-stderr", daemon=True).start()
+        threading.Thread(target=self._copy_forever, name="subprocess-output", daemon=True).start()
 
     def copy_pending(self) -> None:
         with self._lock, contextlib.suppress(OSError):
             data = os.read(self._read_fd, 65536)
             self.tail = (self.tail + data)[-_BUFFER_BYTES:]
             text = redact_text(data.decode(errors="backslashreplace")).replace("\r", "\n")
-            os.write(2, escape_control_characters(text).encode())
+            os.write(self._log_fd, escape_control_characters(text).encode())
 
     def _copy_forever(self) -> None:
         poller = select.poll()
@@ -53,13 +58,22 @@ class _StderrPipe:
             self.copy_pending()
 
 
-_get_pipe = functools.cache(_StderrPipe)
+_get_pipe = functools.cache(lambda: _OutputPipe(2))
+_get_stdout_pipe = functools.cache(lambda: _OutputPipe(1))
 
 
 def capture_subprocess_stderr(get_input_id: Callable[[], str]) -> None:
     """Record the stderr of an input's subprocesses, inherited or captured, and their failure."""
     popen: Any = subprocess.Popen
     start_process, wait, communicate = popen.__init__, popen.wait, popen.communicate
+    logs = {1: (sys.stdout, os.fstat(1)), 2: (sys.stderr, os.fstat(2))}
+
+    def is_log(target: object, fd: int) -> bool:
+        """A stage may have redirected `fd`, to read what its subprocess writes."""
+        stream, status = logs[fd]
+        with contextlib.suppress(OSError):
+            return target in (None, stream) and os.path.samestat(status, os.fstat(fd))
+        return False
 
     @functools.wraps(start_process)
     def start_with_pipe(process: Any, *args: Any, **options: Any) -> None:
@@ -69,7 +83,9 @@ def capture_subprocess_stderr(get_input_id: Callable[[], str]) -> None:
         if pipe.failed_command in (None, command) or pipe.input_id != get_input_id():
             pipe.tail, pipe.input_id, pipe.failed_command = b"", get_input_id(), None
             pipe.processes.clear()
-        if len(args) <= _STDERR_INDEX and options.get("stderr") is None:
+        if len(args) <= _STDOUT_INDEX and is_log(options.get("stdout"), 1):
+            options["stdout"] = _get_stdout_pipe().write_fd
+        if len(args) <= _STDERR_INDEX and is_log(options.get("stderr"), 2):
             options["stderr"] = pipe.write_fd
         start_process(process, *args, **options)
         pipe.processes.add(process)

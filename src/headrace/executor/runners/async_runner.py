@@ -27,8 +27,10 @@ from headrace.batch.sequence import extend_path
 from headrace.executor.failures.retries import CallRetries, HeldRows
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.process.current_input import Job, current_input
+from headrace.executor.process.forks import exit_if_forked
 from headrace.executor.runners.output import SegmentWriter
 from headrace.executor.runners.row_slices import create_child
+from headrace.executor.runners.thread_pool import CallThreadPool
 from headrace.executor.stages import (
     StageFunction,
     construct_stage,
@@ -196,6 +198,8 @@ class AsyncRunner:
         _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
         self._loop = uvloop.new_event_loop()
+        self._thread_pool = CallThreadPool(self._stage.timeout_s)
+        self._loop.set_default_executor(self._thread_pool)
         context.network.observe_loop(self._loop)
         asyncio.set_event_loop(self._loop)
         context.status.begin_step(0)
@@ -366,6 +370,7 @@ class AsyncRunner:
                         item = await anext(output, None)
                 break
             except (Exception, asyncio.CancelledError) as error:
+                exit_if_forked(error)
                 if call.segment.attempt_id in self._abandoned_ids:
                     raise
                 cause = self._build_timeout_error() if call.is_timed_out else error
@@ -411,6 +416,7 @@ class AsyncRunner:
                 index, start_s = index + 1, time.monotonic()
                 self._begin_step(call)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
+            exit_if_forked(error)
             if call.segment.attempt_id in self._abandoned_ids:
                 return
             cause = self._build_timeout_error() if call.is_timed_out else error
@@ -439,6 +445,7 @@ class AsyncRunner:
             self._context.status.begin_step(0)
 
     def _finish_step(self, call: _Call) -> None:
+        exit_if_forked()
         self._context.status.record_return()
         deadline_s, call.deadline_s = call.deadline_s or 0.0, None
         step_s = self._clock_s - deadline_s + self._stage.timeout_s
@@ -506,6 +513,7 @@ class AsyncRunner:
                 self._share_expiry_s = start_s + SHARE_GRACE_S
             await asyncio.sleep(_TICK_S)
             self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
+            self._thread_pool.replace_stalled_threads()
             if self._longest_step_s:
                 self._longest_step_s *= 0.5 ** (_TICK_S / self._stage.timeout_s)
             deadlines = {c: c.deadline_s for c in self._calls if c.deadline_s is not None}

@@ -14,6 +14,7 @@ from headrace.batch.columns import Columns, concatenate_columns, copy_value, val
 from headrace.batch.foreign import find_index_order
 from headrace.executor.failures.retries import CallRetries
 from headrace.executor.process.context import ExecutorContext
+from headrace.executor.process.forks import exit_if_forked
 from headrace.executor.process.threads import set_thread_count
 from headrace.executor.runners.buffers import BufferPool
 from headrace.executor.runners.row_slices import Batch, count_batch_rows, take_rows
@@ -104,6 +105,7 @@ class BatchCaller:
             result = self.order_probe.align_result(self._call_with_retries(call), repeat_call)
             call.is_borrowed = self.calls.empty() or not self._detach_result(result)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
+            exit_if_forked(error)
             result, call.is_borrowed = error, True
         if call.is_borrowed:
             # This stops the timeout. The input stays set, because its result still needs memory.
@@ -175,6 +177,7 @@ class BatchCaller:
         return self._build_result(self._function(batch), probe)
 
     def _build_result(self, output: Any, call: Call) -> BatchResult:
+        exit_if_forked()
         columns = validate_batch_output(output, self._stage.name, call.row_count)
         orders = {
             name: order

@@ -13,6 +13,7 @@ from headrace.batch.splits import SplitMismatchError
 from headrace.executor.failures.retry_process import StaleExecutorError
 from headrace.executor.process.allocator import FrameRetention
 from headrace.executor.process.context import ExecutorContext
+from headrace.executor.process.forks import exit_if_forked
 from headrace.executor.process.threads import set_thread_count
 from headrace.executor.runners.output import Destination, SegmentWriter
 from headrace.executor.runners.splitting import InputSplitter
@@ -52,7 +53,7 @@ class RowRunner:
             self._divert_row,
             self._record_array,
             self._instances,
-            context.status.record_return,
+            self._record_return,
         )
         self._guard.enable_retries(self._chain)
         self._splitter: InputSplitter | None = None
@@ -153,6 +154,7 @@ class RowRunner:
             context.abandoned_ids.add(segment.attempt_id)
             context.send_message(PartsRejected(segment.attempt_id, RejectedParts()))
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
+            exit_if_forked(error)
             self._guard.record_failure(segment, error, is_dry_run=self._is_dry_run)
             row_key = context.status.read_status().row_key
             is_repeated = chain.has_repeated_call and not is_whole_input
@@ -165,6 +167,10 @@ class RowRunner:
             # In a reference cycle, its frames would keep the earlier stages' generators open.
             error.__traceback__ = None
         self._retention.release_blocks()
+
+    def _record_return(self, stage_offset: int) -> None:
+        exit_if_forked()
+        self._context.status.record_return(stage_offset)
 
     def _record_array(self, size_bytes: int) -> None:
         # A fragmented heap may have caused the retry.

@@ -1,6 +1,5 @@
 """Giving a stage the row that it would get through the arena, without the arena."""
 
-import contextlib
 import copy
 import io
 import pickle
@@ -18,7 +17,10 @@ from headrace.executor.runners.buffers import BufferPool
 
 
 def isolate_row(
-    row: Row, record_array: Callable[[int], None] = lambda _: None, fresh_column: str | None = None
+    row: Row,
+    record_array: Callable[[int], None] = lambda _: None,
+    fresh_column: str | None = None,
+    record_uncopyable: Callable[[str], None] = lambda _: None,
 ) -> Row:
     """Replace each value of `row` that anything else can reach with a copy, and return `row`.
 
@@ -28,6 +30,7 @@ def isolate_row(
     Args:
         record_array: Called with the size in bytes of each array, before any copy of it.
         fresh_column: A column whose array its producer is known never to access again.
+        record_uncopyable: Called with the name of each value that stays because it has no copy.
     """
     objects = {}
     for name in row:
@@ -45,7 +48,7 @@ def isolate_row(
         elif not issubclass(value_type, np.number | np.bool_):
             objects[name] = row[name]
     if objects:
-        row.update(_copy_objects(objects))
+        row.update(_copy_objects(objects, record_uncopyable))
     return row
 
 
@@ -91,16 +94,17 @@ def split_record(record: Record) -> list[Row]:
     return rows
 
 
-def _copy_objects(objects: Row) -> Any:
+def _copy_objects(objects: Row, record_uncopyable: Callable[[str], None] = lambda _: None) -> Any:
     buffers: list[pickle.PickleBuffer] = []
     try:
         data = dump_values(objects, buffers.append)
         return pickle.loads(data, buffers=[bytearray(buffer.raw()) for buffer in buffers])
     except Exception:  # An instance of a class that cannot be imported, for example.
         for name in objects:
-            # What cannot be copied cannot pass through the arena either.
-            with contextlib.suppress(Exception):
+            try:
                 objects[name] = copy.deepcopy(objects[name])
+            except Exception:  # What cannot be copied cannot pass through the arena either.
+                record_uncopyable(name)
         return objects
 
 

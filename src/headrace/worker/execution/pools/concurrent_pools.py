@@ -187,8 +187,25 @@ class AsyncPool(ConcurrentPool):
     def get_call_count(self) -> int:
         return int(min(self._max_calls, self._max_rows, self.input_call_limit))
 
+    def needs_executor(self) -> bool:
+        """A retiring executor ends only with its last call, which may take several timeouts."""
+        if not (
+            self.executors and self._may_overlap and all(e.is_retiring for e in self.executors)
+        ):
+            return super().needs_executor()
+        heap_bytes = max(max(e.ready_heap_bytes, e.warm_heap_bytes) for e in self.executors)
+        fits_twice = 2 * heap_bytes <= self.compute_max_heap()
+        return fits_twice and bool(self.queue) and not self.is_throttled
+
+    @property
+    def _may_overlap(self) -> bool:
+        """Whether a retiring executor holds nothing but memory that its replacement needs."""
+        return self.call_limit == math.inf and not self.layout.slot_count
+
     def dispatch_tasks(self) -> None:
-        executors = [executor for executor in self.executors if executor.is_ready]
+        executors = [
+            e for e in self.executors if e.is_ready and not (e.is_retiring and self._may_overlap)
+        ]
         total_count = self.get_call_count()
         task_rows = self._compute_task_rows(total_count)
         min_limit_bytes = MIN_DRAINING_LIMIT_BYTES if self.flow.awaited_bytes else 0

@@ -1,0 +1,16 @@
+# A row with an `Enum` was never retried in place
+
+**Found by** an independent test of the worker. A `map` failed in 1% of its calls, and every input of 2,000 rows got an entry if its rows had an `Enum` member or `()`.
+
+**Cause.** A call is repeated with a copy of its row. A value that was the same object after the copy counted as uncopyable, like a generator, so each error
+restarted the input. Every value that is pickled by name or interned is such an object: functions, classes, dtypes, time zones and compiled patterns.
+
+**Fix.** The copy reports the values for which it has failed (`executor/failures/row_snapshot.py`). For the common ones among those, the snapshot has a state instead,
+and the call is repeated only while that is unchanged: the offset of a read-only file, which is restored; the times and a checksum of a PyAV frame; and whether a lock is held.
+
+**Cost.** A checksum per PyAV frame, within the allowance for copies.
+
+**Limit.** A generator, a connection, or a file that the call has closed or may have written, cannot be restored. Repeating the call with it would give wrong rows:
+a generator would lack the items that the failed call has taken. Such a value reaches only a fused stage, and its input starts again.
+
+**Tests.** `tests/executor/test_row_snapshot.py`, and `test_call_is_not_repeated_with_a_generator_that_it_has_consumed`.
