@@ -32,6 +32,9 @@ class FencedError(TableError):
 class StorageError(HeadraceError):
     """An operation on a store failed."""
 
+    # The operation has been repeated up to its time limit.
+    is_exhausted = False
+
 
 class ProtocolError(HeadraceError):
     """A peer sent bytes that are not a valid message or batch."""

@@ -46,7 +46,8 @@ class ExecutorStatus(NamedTuple):
     # The `Failure.row_index` and `Failure.running_rows` of a crash.
     row_index: int | None = None
     running_rows: tuple[int, int] = (0, 0)
-    # The writer's step waits for earlier files to be uploaded.
+    # The writer's step waits for earlier files to be uploaded, or a stage's read for a store that
+    # is down or throttling.
     awaits_store: bool = False
 
     def select_stage(self, stages: list[StageSpec]) -> StageSpec:

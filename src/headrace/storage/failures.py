@@ -7,10 +7,12 @@ the one object that it names.
 import errno
 import logging
 import math
+import os
 import random
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 from headrace.errors import StorageError
@@ -24,6 +26,11 @@ OUTAGE_NOTICE = "the store is unavailable"
 _NOTICE_INTERVAL_S = 2.0
 _INITIAL_BACKOFF_S = 0.05
 _MAXIMUM_BACKOFF_S = 1.0
+# A server may refuse one object for ever, so an operation reports no longer wait.
+_MAXIMUM_REPORTED_WAIT_S = 15 * 60.0
+
+THROTTLING_STATUSES = (429, 503)
+UNAVAILABLE_STATUSES = (*THROTTLING_STATUSES, 502, 504)
 
 
 class ObjectNotFoundError(StorageError):
@@ -118,6 +125,43 @@ class Backoff:
         return error.retry_after_s + delay_s
 
 
+class OutageWaits:
+    """The operations of this process that wait for a store that is down or throttling."""
+
+    def __init__(self) -> None:
+        self._report_waiting: Callable[[bool], None] | None = None
+        self._operations: set[object] = set()
+        self._lock = threading.Lock()
+
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._operations)
+
+    @property
+    def is_in_stage(self) -> bool:
+        return self._report_waiting is not None
+
+    def observe_stages(self, report_waiting: Callable[[bool], None]) -> None:
+        """Declare that this process runs stages. `report_waiting` gets each new `is_waiting`."""
+        self._report_waiting = report_waiting
+
+    def update_operation(self, operation: object, *, is_waiting: bool) -> None:
+        if self._report_waiting and is_waiting != (operation in self._operations):
+            with self._lock:
+                self._operations ^= {operation}
+                self._report_waiting(self.is_waiting)
+
+
+outage_waits = OutageWaits()
+# A fork has none of the other threads, and must not report for its parent.
+os.register_at_fork(after_in_child=partial(OutageWaits.__init__, outage_waits))
+
+
+def _is_outage(error: StoreUnavailableError) -> bool:
+    is_refused = error.is_refused or error.status in UNAVAILABLE_STATUSES
+    return is_refused or isinstance(error, CredentialsUnavailableError)
+
+
 def retry_while_unavailable(
     operation: Callable[[], T],
     *,
@@ -131,14 +175,20 @@ def retry_while_unavailable(
     """
     start_s = time.monotonic()
     backoff = Backoff()
-    while True:
-        try:
-            return operation()
-        except StoreUnavailableError as error:
-            if timeout_s is not None and time.monotonic() - start_s >= timeout_s:
-                raise
-            delay_s = backoff.record_failure(error)
-            if stop is None:
-                time.sleep(delay_s)
-            elif stop.wait(delay_s):
-                raise
+    try:
+        while True:
+            try:
+                return operation()
+            except StoreUnavailableError as error:
+                elapsed_s = time.monotonic() - start_s
+                if timeout_s is not None and elapsed_s >= timeout_s:
+                    raise
+                delay_s = backoff.record_failure(error)
+                is_waiting = _is_outage(error) and elapsed_s < _MAXIMUM_REPORTED_WAIT_S
+                outage_waits.update_operation(backoff, is_waiting=is_waiting)
+                if stop is None:
+                    time.sleep(delay_s)
+                elif stop.wait(delay_s):
+                    raise
+    finally:
+        outage_waits.update_operation(backoff, is_waiting=False)

@@ -13,6 +13,7 @@ from random import Random
 from typing import Any, Protocol, TypeVar
 
 from headrace.batch.columns import Row
+from headrace.errors import StorageError
 from headrace.executor.failures.classification import may_be_transient
 from headrace.executor.failures.row_snapshot import (
     RowSnapshot,
@@ -161,7 +162,7 @@ class CallRetries:
     def plan_retry(self, error: BaseException) -> float | None:
         """Return the delay before the next try of the call, or None if it has failed for good."""
         exit_if_forked(error)
-        if not may_be_transient(error):
+        if not may_be_transient(error) or (isinstance(error, StorageError) and error.is_exhausted):
             return None
         now_s, bucket = self._budget.clock.monotonic(), self._budget.buckets[type(error).__name__]
         if bucket is not self._bucket:

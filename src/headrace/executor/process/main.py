@@ -37,7 +37,7 @@ from headrace.libc import PR_SET_NAME, set_process_option
 from headrace.memory.pages import release_library_pages
 from headrace.protocol.messages.executor import ExecutorFault, Ready
 from headrace.sources.webdataset import use_range_cache
-from headrace.storage.failures import StoreFullError
+from headrace.storage.failures import StoreFullError, outage_waits
 from headrace.storage.object_copies import set_copy_cache
 from headrace.storage.range_cache import RangeCache
 from headrace.storage.store import set_input_mounts
@@ -67,6 +67,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
     if runs_user_code := context.config.stages[0].kind not in ("fetch", "write"):
         context.network.install_audit_hook()
+        outage_waits.observe_stages(context.status.set_awaits_store)
     if context.config.reports_imports:
         context.imports = ImportObserver(context.config.module_directory)
         exempt_imports()

@@ -54,6 +54,7 @@ from headrace.protocol.messages.executor import (
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE, UNKNOWN_ROW
+from headrace.storage.failures import outage_waits
 
 _DEFAULT_CONCURRENCY = 256
 _TICK_S = 0.02
@@ -185,6 +186,7 @@ class AsyncRunner:
         self._abandoned_ids: set[int] = set()
         self._open_tasks: set[_OpenTask] = set()
         # Advances only while the loop turns, so that a pause of the process times out no call.
+        # Neither does a read that waits for its store.
         self._clock_s = 0.0
         # No call starts after this time. `_monitor_calls` advances it while the process runs.
         self._share_expiry_s = math.inf
@@ -512,7 +514,8 @@ class AsyncRunner:
             if self._stage.max_concurrency:
                 self._share_expiry_s = start_s + SHARE_GRACE_S
             await asyncio.sleep(_TICK_S)
-            self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
+            if not outage_waits.is_waiting:
+                self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
             self._thread_pool.replace_stalled_threads()
             if self._longest_step_s:
                 self._longest_step_s *= 0.5 ** (_TICK_S / self._stage.timeout_s)

@@ -288,6 +288,7 @@ class Bucket:
                 self._conflict_time_s = time.monotonic()
             self._has_not_found_code |= isinstance(failure, ObjectNotFoundError)
             if isinstance(failure, StoreUnavailableError) and not failure.status:
+                failure.is_refused = "ConnectionRefused" in debug_text
                 self._extend_timeout(key, time.monotonic() - start_s)
             raise failure from None
         self._has_succeeded, self._first_token_failure_s = True, None

@@ -3,6 +3,7 @@
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, NoReturn, TypeVar
@@ -14,6 +15,7 @@ from headrace.storage.backends.http_client import send_request, translate_errors
 from headrace.storage.backends.http_encodings import ContentDecoder
 from headrace.storage.backends.http_failures import (
     SOCKET_TIMEOUT_S,
+    HostHealth,
     RetryPolicy,
     build_read_error,
     extend_socket_timeout,
@@ -25,6 +27,7 @@ from headrace.storage.backends.request_chain import RequestChain
 from headrace.storage.failures import (
     StoreAccessError,
     StoreUnavailableError,
+    outage_waits,
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo
@@ -144,7 +147,8 @@ def parse_info(response: "BaseHTTPResponse | ClientResponse", url: str) -> Objec
 
 def retry_request(url: str, send: Callable[[float], T], *, retries_refusal: bool = True) -> T:
     """Call `send` with a socket timeout in seconds, until it succeeds or `RetryPolicy` gives up."""
-    policy, timeout_s = RetryPolicy(get_host_health(url)), SOCKET_TIMEOUT_S
+    policy = RetryPolicy(get_host_health(url), is_input=outage_waits.is_in_stage)
+    timeout_s = SOCKET_TIMEOUT_S
 
     def attempt_request() -> T:
         nonlocal timeout_s
@@ -156,8 +160,18 @@ def retry_request(url: str, send: Callable[[float], T], *, retries_refusal: bool
                 raise StorageError(str(error)) from None
             policy.record_failure(error, time.monotonic())
             timeout_s = extend_socket_timeout(timeout_s, error)
+            if policy.needs_probe:
+                _probe_host(policy.host, url)
             raise
         policy.host.record_success(url)
         return result
 
     return retry_while_unavailable(attempt_request)
+
+
+def _probe_host(host: HostHealth, failed_url: str) -> None:
+    """Request one byte of a served URL. A new process knows only the one that it was given."""
+    url = host.last_served_url or failed_url
+    with suppress(StorageError), translate_errors(url):
+        request_url(url, SOCKET_TIMEOUT_S, "bytes=0-0").close()
+        host.record_success(url)

@@ -150,26 +150,39 @@ class HostHealth:
 
 
 class RetryPolicy:
-    """Decides when the transient failures of one URL become that URL's error."""
+    """Decides when the transient failures of one URL become that URL's error.
 
-    def __init__(self, host: HostHealth) -> None:
+    Args:
+        is_input: The error would fail one input. Otherwise it fails a job, which a gateway's
+            answer must not do sooner than an outage of the whole host.
+    """
+
+    def __init__(self, host: HostHealth, *, is_input: bool = False) -> None:
         self.host = host
+        self._is_input = is_input
         self._streak = _FailureStreak()
         self._seen_success_count = host.success_count
         # Failures before each of which the host had served another request.
         self._isolated_failure_count = 0
+        # Whether to request a served URL now, to learn if this one is broken or the host is down.
+        # Just before the next attempt, that request would take the slot of a rate limit.
+        self.needs_probe = False
 
     def record_failure(self, error: StoreUnavailableError, now_s: float) -> None:
         """Raise `StorageError` if the request must not be repeated."""
         is_host_serving = self.host.success_count > self._seen_success_count
         self._seen_success_count = self.host.success_count
-        if isinstance(error, HostUnavailableError | CredentialsUnavailableError):
-            self._isolated_failure_count = 0
-            if is_host_serving:
+        may_be_isolated = self._may_be_isolated(error)
+        # The first failure is usually the last.
+        is_repeated = self._streak.last_failure_s is not None
+        self.needs_probe = self._is_input and may_be_isolated and is_repeated
+        if may_be_isolated and is_host_serving:
+            self._isolated_failure_count += 1
+        elif isinstance(error, HostUnavailableError | CredentialsUnavailableError):
+            if is_host_serving or self._isolated_failure_count:
                 # A rate limit that admits some requests delays the others and never fails them.
                 self._streak = _FailureStreak()
-        elif is_host_serving:
-            self._isolated_failure_count += 1
+            self._isolated_failure_count = 0
         self._streak.extend(now_s)
         self.host.outage.extend(now_s)
         failing_s = self._streak.duration_s
@@ -177,7 +190,18 @@ class RetryPolicy:
             # All URLs of a host that is gone share one timeout.
             failing_s = max(failing_s, self.host.outage.duration_s)
         if failing_s >= self._select_timeout(error):
-            raise StorageError(f"{error} (failing for {failing_s:.0f} s)") from None
+            failure = StorageError(f"{error} (failing for {failing_s:.0f} s)")
+            failure.is_exhausted = True
+            raise failure from None
+
+    def _may_be_isolated(self, error: StoreUnavailableError) -> bool:
+        """Return whether a defect of one URL could cause `error`, as it can a gateway's answer."""
+        if not isinstance(error, HostUnavailableError | CredentialsUnavailableError):
+            return True
+        if isinstance(error, CredentialsUnavailableError) or error.retry_after_s:
+            return False
+        is_only_refusal = error.status == 503 and len(self.host.refused_requests) <= 1
+        return self._is_input and (error.status in (502, 504) or is_only_refusal)
 
     def _select_timeout(self, error: StoreUnavailableError) -> float:
         if isinstance(error, UnresolvedHostError) and self.host.success_count == 0:

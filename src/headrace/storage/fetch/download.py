@@ -258,6 +258,8 @@ async def _describe_range(uri: str, response: aiohttp.ClientResponse) -> Body:
             version = build_version(uri, info.size_bytes, info.etag)
         else:
             version = HttpVersion(uri, info)
+    elif response.status == 200:
+        await response.content.read(1)  # A body that never starts would hold a whole executor.
     return Body(None, response.content.iter_any(), version=version)
 
 

@@ -21,6 +21,8 @@ from headrace.storage.backends.http_failures import (
     get_host_health,
 )
 from headrace.storage.failures import (
+    THROTTLING_STATUSES,
+    UNAVAILABLE_STATUSES,
     AmbiguousNotFoundError,
     Backoff,
     CredentialsUnavailableError,
@@ -46,8 +48,6 @@ _RESOLVER_THREAD_COUNT = 8
 _NOT_FOUND_CHECK_COUNT = 2
 # After a host has answered 404 for an object that exists, no 404 counts for this long.
 _FALSE_NOT_FOUND_INTERVAL_S = 5.0
-_THROTTLING_STATUSES = (429, 503)
-_UNAVAILABLE_STATUSES = (*_THROTTLING_STATUSES, 502, 504)
 
 
 class _Retries:
@@ -154,7 +154,9 @@ class RemoteFetcher:
     async def _fetch_object(self, request: FetchRequest) -> FetchedObject:
         """Fetch `request`. Its timeout starts again if the store was at fault for the delay."""
         host = get_host_health(request.uri)
-        retries = _Retries(None if is_object_store(request.uri) else RetryPolicy(host))
+        retries = _Retries(
+            None if is_object_store(request.uri) else RetryPolicy(host, is_input=True)
+        )
         try:
             while True:
                 recovery_count = host.recovery_count
@@ -183,11 +185,9 @@ class RemoteFetcher:
     ) -> FetchedObject:
         while True:
             if retries.last_error is not None:
-                await retries.wait_for_next_attempt(retries.last_error)
-                is_host_failure = isinstance(retries.last_error, HostUnavailableError)
-                if retries.policy and not is_host_failure and host.outage.last_failure_s:
-                    # No other request shows whether the URL is broken or the host is down.
+                if retries.policy and retries.policy.needs_probe:
                     await self._probe_host(host)
+                await retries.wait_for_next_attempt(retries.last_error)
             try:
                 async with AsyncExitStack() as stack:
                     with suspend_timeout(timeout):
@@ -199,7 +199,7 @@ class RemoteFetcher:
             except StoreUnavailableError as error:
                 self._budget.release([request])
                 host.refused_requests.discard(request)
-                if error.status in _UNAVAILABLE_STATUSES:
+                if error.status in UNAVAILABLE_STATUSES:
                     host.refused_requests.add(request)
                 retries.record_failure(error)
             else:
@@ -233,7 +233,7 @@ class RemoteFetcher:
             if not isinstance(probe_error, ObjectNotFoundError | StoreUnavailableError):
                 raise missing_error  # An expired signature, for example, is no evidence.
         retries.not_found_count = 0
-        retries.policy = retries.policy or RetryPolicy(host)
+        retries.policy = retries.policy or RetryPolicy(host, is_input=True)
         retries.record_failure(HostUnavailableError(f"{error}, as for objects that exist"))
 
     async def _probe_host(self, host: HostHealth) -> bool:
@@ -250,9 +250,9 @@ def _is_store_failure(error: StoreUnavailableError | None, uri: str, host: HostH
         return False
     if isinstance(error, CredentialsUnavailableError):
         return True
-    if error.has_error_code and error.status in _THROTTLING_STATUSES:
+    if error.has_error_code and error.status in THROTTLING_STATUSES:
         return True  # A bucket throttles by prefix.
-    is_refused = error.status in _UNAVAILABLE_STATUSES
+    is_refused = error.status in UNAVAILABLE_STATUSES
     if host.last_served_url is None:
         is_unreachable = is_object_store(uri) and not error.status
         return is_refused or is_unreachable or isinstance(error, HostUnavailableError)

@@ -73,6 +73,8 @@ class ExecutorState:
     paused_s: float = 0.0
     # The part of `step_s` for which it was not sleeping.
     step_running_s: float = 0.0
+    # The part of `step_s` for which a read waited for its store. `timeout_s` does not count it.
+    step_outage_s: float = 0.0
 
     # It is loaded, or loading, to take over a slot.
     is_spare: bool = False
@@ -148,13 +150,14 @@ class ExecutorState:
         is_blocked = sample.status.activity == BLOCKED and sample.status.step == self.status.step
         self.blocked_s = self.blocked_s + elapsed_s if is_blocked else 0.0
         if sample.status.step != self.status.step:
-            self.step_s = self.step_running_s = 0.0
+            self.step_s = self.step_running_s = self.step_outage_s = 0.0
         elif is_in_stage and not (is_stopped or self.waiting_count or sample.awaits_agreement):
             step_s, is_running = elapsed_s, sample.process_state == "running"
             if is_running and self.has_low_priority:  # Its waits for a core are not its fault.
                 step_s = min(step_s, sample.cpu_s - self.sample.cpu_s)
             self.step_s += step_s
             self.step_running_s += step_s * is_running
+            self.step_outage_s += step_s * sample.status.awaits_store
         self.sample, self.status = sample, sample.status
         self.paused_s = self.paused_s + elapsed_s if is_stopped and not self.waiting_count else 0.0
 

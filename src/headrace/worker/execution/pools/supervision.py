@@ -468,12 +468,13 @@ class Supervision:
 
     def _check_timeout(self, pool: Pool, executor: ExecutorState) -> None:
         stage = executor.status.select_stage(pool.stages)
-        if executor.is_ready and executor.step_s > stage.timeout_s:
+        step_s = executor.step_s - executor.step_outage_s
+        if executor.is_ready and step_s > stage.timeout_s:
             problem = f"did not return within timeout_s={stage.timeout_s:g}"
             if not self._unbatch_inputs(executor):
                 self.fail_input(executor, "timeout", "TimeoutError", problem)
             self.stop_executor(executor)
-        elif executor.step_s > max(stage.timeout_s, MIN_CONSTRUCTION_TIMEOUT_S):
+        elif step_s > max(stage.timeout_s, MIN_CONSTRUCTION_TIMEOUT_S):
             message = f"stage {stage.name!r} was not constructed within {executor.step_s:.0f} s"
             executor.record_fault(ExecutorFault(message))
             self.stop_executor(executor)
