@@ -6,6 +6,7 @@ from contextlib import closing
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable
 from pyroaring import BitMap
 
 import headrace as hr
@@ -14,7 +15,9 @@ from headrace.coordinator.runtime import error_retries, source_poller
 from headrace.coordinator.runtime.run_storage import RunStorage
 from headrace.errors import FencedError, ManifestError
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry, pack_input_ids
+from headrace.sources import appended_files
 from headrace.sources.manifest import open_manifest
+from headrace.storage.backends import local
 
 
 class WatchedTable:
@@ -57,6 +60,15 @@ class WatchedTable:
             bundle_id="b", positions=positions, packed_input_ids=packed_ids, files=[], schema=None
         )
         self.table.commit_outcomes(Commit("job", [bundle], []))
+
+    def commit_errors(self):
+        fields = {"uri": "clip", "stage": "", "error_type": "E", "message": "", "traceback": ""}
+        entries = [
+            ErrorEntry(position=position, input_id=input_id, attempt_count=1, **fields)
+            for position, input_id in zip(self.live, self.read_ids(self.live), strict=True)
+        ]
+        self.live = BitMap()
+        self.table.commit_outcomes(Commit("job", [], entries))
 
 
 @pytest.fixture
@@ -224,3 +236,78 @@ def test_invalid_value_is_a_notice_until_it_is_corrected(watch, tmp_path):
     write_manifest(b"valid")
 
     assert table.settle() == ["a"]
+
+
+@pytest.mark.parametrize(
+    ("name", "header", "line"),
+    [
+        ("inputs.csv", "id,uri\n", "{},clip\n"),
+        ("inputs.jsonl", "", '{{"id": {}, "uri": "clip"}}\n'),
+        ("inputs.txt", "id\turi\n", "{}\tclip\n"),
+    ],
+)
+def test_manifest_that_grows_during_every_read_is_read(
+    watch, tmp_path, monkeypatch, name, header, line
+):
+    lines = (line.format(index) for index in range(100))
+    (path := tmp_path / name).write_text(header + next(lines))
+    read_range = local.LocalVersion.read_range
+
+    def append_and_read(*arguments):
+        if arguments[0].uri == str(path):
+            with path.open("a") as file:
+                file.write(next(lines))
+        return read_range(*arguments)
+
+    monkeypatch.setattr(local.LocalVersion, "read_range", append_and_read)
+    table = watch(name)
+
+    assert table.read_ids(table.live) == ["0", "1"]
+    assert [table.poll() for _ in range(3)] == [[], ["2"], ["3"]]
+
+
+@pytest.mark.parametrize("last_line", [b"c", b'c,"cl', "c,é".encode()[:-1]])
+def test_incomplete_last_line_delays_no_other_row(watch, write_rows, tmp_path, last_line):
+    write_rows("a,clip")
+    table = watch("*.csv")
+    (tmp_path / "more.csv").write_bytes(b"id,uri\nb,clip\n" + last_line)
+
+    assert table.read_ids(table.live) == ["a"] and table.settle() == ["b"]
+    assert table.result.notice == f"the last line of {tmp_path}/more.csv is incomplete"
+
+
+def test_manifest_that_is_rewritten_during_its_copy_is_not_read(watch, write_rows, monkeypatch):
+    table, iterate_chunks = watch(), appended_files._iterate_chunks
+    uris = (f"clip-{index}" for index in range(10))
+
+    def rewrite_and_iterate(file, stop):
+        write_rows(f"a,{next(uris)}", "b")
+        return iterate_chunks(file, stop)
+
+    monkeypatch.setattr(appended_files, "_iterate_chunks", rewrite_and_iterate)
+    write_rows("a,clip-x", "b")
+
+    assert table.poll() == [] and "changed while it was being read" in table.result.notice
+
+
+@pytest.mark.parametrize("commits_first", [False, True])
+def test_only_a_foreign_change_of_the_error_entries_reopens_the_run(
+    watch, write_rows, tmp_path, commits_first
+):
+    write_rows("a,clip", "b,clip", "c,clip")
+    (table := watch()).commit_errors()
+    for uri, commit in [("new", table.commit_errors), ("newer", table.commit_inputs)]:
+        write_rows("a,clip", "b,clip", f"c,{uri}")
+        assert table.settle() == ["c"]
+        commit()
+        assert table.poll() == [] and not table.result.must_reopen
+    write_rows("a,clip", "b,clip", "d,clip")
+    assert table.settle() == ["d"]
+
+    DeltaTable(tmp_path / "table" / "_errors").delete("input_id = 'a'")
+    if commits_first:
+        table.commit_errors()
+
+    assert table.poll() == [] and table.result.must_reopen
+    table = watch(is_recovered=True)
+    assert table.poll() == [] and not table.result.must_reopen

@@ -4,13 +4,15 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.coordinator import events
 from headrace.coordinator.attribution import deadline
 from headrace.coordinator.attribution.canaries import TableCanaries
 from headrace.protocol.messages import control
-from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S, Failure
 from tests.coordinator.test_rounds import STEP_S, FakeWorker
 from tests.coordinator.test_watching import WatchingHarness
 from tests.support.coordinator_harness import RUN_ID
+from tests.support.worker_exchange import finish_moves, list_worker_ids
 
 
 @pytest.fixture(autouse=True)
@@ -126,3 +128,28 @@ def test_held_input_does_not_stop_the_job_however_often_it_is_probed(monkeypatch
     worker.process_inputs(1, "ValueError", 100)
 
     assert worker.call_count > 10
+
+
+@pytest.mark.parametrize("committed_count", [0, 5])
+def test_job_that_only_probes_yields_its_only_worker_until_it_finds_an_input(committed_count):
+    worker = InboxWorker()
+    if committed_count:
+        worker.process_inputs(committed_count)
+    worker.process_inputs(2, "ValueError", 5)
+    cluster, start_s = worker.cluster, worker.cluster.time_s
+
+    input_count, cluster.input_count = cluster.input_count, 100
+    cluster.submit_job("other", table_uri="/other")
+    extension = events.ManifestExtension(start=input_count, stop=input_count + 1)
+    while not any(isinstance(item, control.LeaveRun) for item in cluster.inboxes["a"]):
+        assert cluster.time_s < start_s + (OUTAGE_TIMEOUT_S if committed_count else 0) + 30
+        worker.run_steps(STEP_S)
+    assert cluster.time_s > start_s + (OUTAGE_TIMEOUT_S - 10 if committed_count else 0)
+
+    for job_id in ("other", RUN_ID):
+        for elapsed_s in range(60):
+            cluster.advance_time(1, step_s=1)
+            finish_moves(cluster)
+            cluster.send_message("a", control.ReportIdle(0))
+            assert elapsed_s < 20 or list_worker_ids(cluster, job_id) == {"a"}
+        cluster.results.append(events.PollResult(extensions=[extension]))

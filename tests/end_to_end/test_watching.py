@@ -432,3 +432,23 @@ def test_model_that_is_fused_with_a_filter_stays_loaded_for_a_changed_file(watch
         instances.update(read_columns(table, ["instance"]))
 
     assert len(instances) == 1
+
+
+def test_entry_that_another_program_deletes_is_restored(watch, inbox, table):
+    def measure_text(row):
+        if row["data"] == b"invalid":
+            raise hr.errors.MediaError("the text is invalid")
+        return {"size_bytes": len(row["data"])}
+
+    def has_entry():
+        with suppress(deltalake.exceptions.TableNotFoundError):
+            return bool(read_error_ids(table))
+
+    write_files(inbox, a="valid", b="invalid")
+    job = watch(hr.read_files(inbox).fetch().map(measure_text).write_delta(table))
+    wait_until(job, has_entry)
+
+    deltalake.DeltaTable(f"{table}/_errors").delete()
+
+    wait_until(job, has_entry)
+    assert list(read_error_ids(table)) == [str(inbox / "b")]

@@ -1,5 +1,6 @@
 """The coordinator's state machine: events in, commands out, no I/O and no clock."""
 
+import dataclasses
 import math
 from collections.abc import Iterable
 from functools import partial
@@ -572,7 +573,7 @@ class Coordinator:
         Jobs that wait for each other's larger workers get them in turn, or none would end. They
         all yield to the first one that can then run.
         """
-        demands = [item for item in demands if item.max_worker_count]
+        demands = self._demote_demands([item for item in demands if item.max_worker_count])
         runs = self._list_oversize_runs(jobs)
         waiting_ids = {job_id for job_id, run in runs.items() if run.awaits_larger_worker}
         fallback = None
@@ -595,6 +596,17 @@ class Coordinator:
             # Another job gets the larger worker. It must run, to end and release that worker.
             fallback = fallback or allocation
         return fallback or allocate_workers(demands, offers), None
+
+    def _demote_demands(self, demands: list[JobDemand]) -> list[JobDemand]:
+        """A job that only probes a stage, which may never work, follows all others."""
+        runs = {job_id: item.run for job_id, item in self._open_jobs.items() if item.run}
+        job_ids = {job_id for job_id, run in runs.items() if run.may_yield_workers(self._time_s)}
+        priority = min((item.priority for item in demands), default=0)
+        return [item for item in demands if item.job_id not in job_ids] + [
+            dataclasses.replace(item, priority=priority)
+            for item in demands
+            if item.job_id in job_ids
+        ]
 
     def _borrow_voters(
         self, jobs: list[Job], offers: list[WorkerOffer], allocation: dict[str, str]

@@ -469,6 +469,10 @@ class Run:
             return count  # Its replay can wait for an unused worker, or for the first input.
         return count + self.tables.replay_count
 
+    def may_yield_workers(self, time_s: float) -> bool:
+        circuits = self._failures.list_open_circuits(time_s)
+        return self._watch.may_yield_workers(self._failures.held_positions, circuits)
+
     def count_missing_voters(self) -> dict[int, int]:
         """Return by stage index how many workers a vote must borrow. It keeps the members too."""
         if self._result or not self._has_inputs_to_run or self._watch.is_idle:

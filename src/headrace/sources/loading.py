@@ -35,11 +35,13 @@ def load_fragments(
     source: ManifestSource | DeltaSource | ResultSource | FileSource | ItemSource,
     spool: Spool,
     stamps: FileStamps,
+    incomplete_uris: list[str] | None = None,
 ) -> list[Fragment]:
     """Return the fragments of `source` in position order, with copies or conversions in `spool`."""
     match source:
         case ManifestSource():
-            return apply_selection(load_manifest_files(source, spool), source.selection)
+            fragments = load_manifest_files(source, spool, incomplete_uris)
+            return apply_selection(fragments, source.selection)
         case DeltaSource():
             from headrace.sources.delta import load_delta_table
 

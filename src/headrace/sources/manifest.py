@@ -100,6 +100,7 @@ def open_manifests(
     is_read_only: bool = False,
     needs_versions: bool = False,
     may_grow: bool = False,
+    incomplete_uris: list[str] | None = None,
 ) -> "list[Manifest]":
     """List, validate and count the inputs of `source` once, or raise `ManifestError`.
 
@@ -114,6 +115,7 @@ def open_manifests(
         needs_versions: With `is_read_only`, still compare local files with the tables' stamps.
             Otherwise their versions lack suffixes.
         may_grow: The caller runs the tasks of `Manifest.growing_source`, if there is one.
+        incomplete_uris: As for `load_manifest_files`.
     """
     uris = [table.uri for table in tables]
     has_stamps = needs_versions or not is_read_only
@@ -136,7 +138,8 @@ def open_manifests(
             [listing] = load_fragments(source, spool, FileStamps(None))
             manifests = [build_manifest([refine_listing(listing, spool, item)]) for item in stamps]
         else:
-            manifests = [build_manifest(load_fragments(source, spool, stamps[0]))] * len(stamps)
+            fragments = load_fragments(source, spool, stamps[0], incomplete_uris)
+            manifests = [build_manifest(fragments)] * len(stamps)
         cleanup.pop_all()
     return manifests
 

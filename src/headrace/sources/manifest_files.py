@@ -4,17 +4,19 @@ import re
 import shutil
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache
 from itertools import compress
 from typing import BinaryIO
 
 import pyarrow as pa
 from pyroaring import BitMap
 
+from headrace.errors import StorageError
 from headrace.protocol.messages.source import (
     ManifestSource,
     PinnedFile,
 )
+from headrace.sources.appended_files import copy_complete_lines, open_changing_file
 from headrace.sources.columns import (
     JSON_COLUMN,
     KeyColumns,
@@ -63,8 +65,14 @@ def pin_manifest(source: ManifestSource, *, may_copy: bool = True) -> list[Pinne
     return pin_files(_match_patterns(source, cache(get_version)), may_copy=may_copy)
 
 
-def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Fragment]:
-    """Return one fragment per file, in the order of `source.uris`."""
+def load_manifest_files(
+    source: ManifestSource, spool: Spool, incomplete_uris: list[str] | None = None
+) -> list[Fragment]:
+    """Return one fragment per file, in the order of `source.uris`.
+
+    With `incomplete_uris`, a local text file may grow meanwhile. If it cannot be read with an
+    unterminated last line, that line is omitted, and the file is added to that list.
+    """
     lookup_version = cache(get_version)
     pinned = {file.uri: file for file in source.pinned_files}
     patterns_by_uri = {uri: file.pattern for uri, file in pinned.items()}
@@ -74,8 +82,22 @@ def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Fragment]:
     def open_file(uri: str) -> BinaryIO:
         return open_pinned_file(pinned[uri]) if uri in pinned else open_object(uri)
 
+    def check_parquet(uri: str) -> bool:
+        may_grow = incomplete_uris is not None and is_local(uri)
+        return _is_parquet(open_changing_file if may_grow else open_file, uri)
+
+    def convert_text(uri: str) -> tuple[SpooledFile, BitMap]:
+        try:
+            return _convert_text_file(open_file, uri, source, spool)
+        except (StorageError, ValueError):
+            if incomplete_uris is None or not is_local(uri):
+                raise
+        copy, is_incomplete = copy_complete_lines(uri, spool)
+        incomplete_uris.extend([uri] * is_incomplete)
+        return _convert_text_file(lambda _: copy.open(), uri, source, spool)
+
     uris, partitions = list(patterns_by_uri), parse_partitions(patterns_by_uri)
-    parquet_uris = list(compress(uris, map_files(partial(_is_parquet, open_file), uris)))
+    parquet_uris = list(compress(uris, map_files(check_parquet, uris)))
     # HTTP manifests are always copied: validators can be weak or absent, and signatures expire.
     versioned_uris = [uri for uri in parquet_uris if not (is_http(uri) or uri in copied_uris)]
     versions = dict(zip(versioned_uris, map_files(lookup_version, versioned_uris), strict=True))
@@ -90,7 +112,7 @@ def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Fragment]:
         if is_large and uri in versions:
             file = ExternalFile(uri, versions[uri])
         elif uri in text_uris:
-            file, row_numbers = _convert_text_file(open_file, uri, source, spool)
+            file, row_numbers = convert_text(uri)
         elif uri in copied_uris:
             file = SpooledFile(spool, lambda copy: shutil.copyfileobj(open_file(uri), copy))
         else:

@@ -57,7 +57,11 @@ class Listing:
             return cls([], notice)
         if isinstance(source, ManifestSource):
             source = replace(source, uris=matched, pinned_files=[])
-        return cls(open_manifests(source, scratch_directory, tables), notice)
+        paths: list[str] = []
+        manifests = open_manifests(source, scratch_directory, tables, incomplete_uris=paths)
+        if paths and not notice:
+            notice = f"the last line of {redact_text(paths[0])} is incomplete"
+        return cls(manifests, notice)
 
     @property
     def input_count(self) -> int:

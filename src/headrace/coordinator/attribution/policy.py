@@ -45,6 +45,10 @@ class FailurePolicy:
         # The number of inputs without an outcome, and when it has last changed.
         self._outstanding_count, self._outcome_s = 0, context.start_s
 
+    @property
+    def held_positions(self) -> BitMap:
+        return self._context.held
+
     def record_failures(self, holder_id: str, reports: list[FailedInput], time_s: float) -> None:
         """Take the worker's failed attempts, and release the leases that it still has of them."""
         context, escalation, suspects = self._context, self.escalation, self.escalation.suspects

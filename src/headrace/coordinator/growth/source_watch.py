@@ -14,6 +14,8 @@ from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.pending_tables import unite_positions
 from headrace.coordinator.table_run import TableRun
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.status import OpenCircuit
 
 # An input must be the same in two listings that are this far apart, since it may be half-written.
 SETTLE_DELAY_S = 2.0
@@ -31,7 +33,7 @@ class SourceWatch:
     """Call `advance` after each event. Without `interval_s` it does nothing.
 
     Attributes:
-        must_reopen: The run has no room for more positions, so a new one must replace it.
+        must_reopen: A new run must replace this one, as when it has no room for more positions.
     """
 
     def __init__(
@@ -68,6 +70,15 @@ class SourceWatch:
     def is_idle(self) -> bool:
         """Whether the job watches, and has committed all inputs that it has found."""
         return self.is_enabled and not any(table.progress.remaining for table in self._tables)
+
+    def may_yield_workers(self, held: BitMap, circuits: list[OpenCircuit]) -> bool:
+        """Return whether the job only probes `held` inputs, for which a finite job would stop."""
+        if not (self.is_enabled and circuits):
+            return False
+        has_output = any(table.progress.committed_count for table in self._tables)
+        timeout_s = OUTAGE_TIMEOUT_S if has_output else MIN_OUTAGE_TIMEOUT_S
+        is_overdue = all(circuit.duration_s >= timeout_s for circuit in circuits)
+        return is_overdue and self._leases.available | self._leases.leased <= held
 
     def query_changes(self, positions: BitMap, handle_answer: Callable[[bool], None]) -> None:
         """Answer whether an input at `positions` has changed, after a poll that starts later."""

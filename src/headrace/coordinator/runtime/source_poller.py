@@ -137,7 +137,9 @@ class SourcePoller:
     def compare_table(self, poll: Poll, tables: "Mapping[int, TableStorage]", index: int) -> None:
         committer = tables[index].committer
         committer.check_not_fenced()  # A job without inputs makes no commit that would notice.
-        if poll.state is not None:
+        if committer.poll_error_changes():  # Only the audit of a new run counts the entries again.
+            poll.result.must_reopen = True
+        elif poll.state is not None:
             manifest = poll.listing.manifests[index]
             positions = poll.duplicates.flip(0, manifest.input_count)
             try:

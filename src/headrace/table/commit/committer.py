@@ -461,6 +461,11 @@ class TableCommitter:
     def check_not_fenced(self) -> None:
         self._table.check_not_fenced()
 
+    def poll_error_changes(self) -> bool:
+        """Return whether another program has changed the error entries since the table's audit."""
+        self._table.error_table.log.refresh()
+        return self._has_foreign_error_changes()
+
     def close(self) -> None:
         """Stop the background processes. This does not access the store."""
         self._table.close()
