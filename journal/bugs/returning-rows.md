@@ -20,3 +20,28 @@ Six jobs that had taken 49 to 98 s, or had not ended after 100 s, took 23 to 47 
 **Open.** With rows of 80 MiB and a peer that takes 1.5 s for each, a long input can start again every 30 s, as before. Its next row takes the
 memory that a returning row needs, and no window is smaller than one row. An earlier restart would not help: the decoder would have to
 leave a reserve for rows that are on other workers, which was not tried. `tests/faults/test_small_writers.py` has the job.
+
+## The credit deadlock
+
+**Cause.** The open case, and the same beside a large model, are one deadlock. A queued row for the peer holds the memory that a returning row, or its stage, needs.
+The peer has memory for that row, but its window is full, and stays so until this worker takes its output. A trace showed a peer with 1.5 GiB free and 13 queued rows.
+
+| Option | Result |
+|---|---|
+| The decoder leaves room for a returning row | Not built. In the trace it had sent 14 rows before the first returned, so no size was known, and the row that blocked was queued by then |
+| Spill the queued row to disk | Not built. The supervisor would block on the disk |
+| **The sender tells the peer that its offer blocks a later stage** | Chosen |
+
+**Fix.** When no executor can work, and a stage that is not upstream lacks memory, the worker sends `ExpediteOffer`. The peer then takes one offer beyond its window, if its memory has room beside the output of its running calls.
+A denied offer gets the freed memory before the decoder's next block. The deadlines of the other remedies count from the last such transfer.
+Each row that the peer takes lets one return, so its backlog does not grow. A decoder that lacks memory itself sends nothing, which keeps the backpressure.
+
+| Job, one run each on a loaded machine | Before | After |
+|---|---|---|
+| 20 rows of 80 MiB, and 30 s of the peer's calls | Unfinished after 55 s | 41 s |
+| Rows of 30 MiB beside a model of 330 MiB | Unfinished after 35 s | 17 s |
+| Four jobs with 60 to 120 rows of 45 to 70 MiB, and peers of 450 to 1,000 MiB | | 26 to 43 s, without an entry |
+
+**Cost.** A new message between workers, and up to a tick of 0.1 s for each such row. If the peer has no memory either, the earlier remedies apply.
+
+**Tests.** `tests/worker/test_returning_rows.py`, and the jobs in `tests/faults/test_returning_rows.py`.

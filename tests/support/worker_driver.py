@@ -7,7 +7,7 @@ from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import MIB
 from headrace.worker import events
-from headrace.worker.commands import KillExecutor, StartExecutor
+from headrace.worker.commands import KillExecutor, SendTransfer, StartExecutor
 from headrace.worker.state import WorkerState
 
 LINK_ID = 1000
@@ -34,6 +34,7 @@ class WorkerDriver:
         self.now_s, self.messages, self.overhead_bytes = 0.0, [], 0
         # By stage name, or by "STAGE/ID" for the further executors of a stage.
         self.executor_ids, self.statuses, self.killed_names = {}, {}, []
+        self.transfer_ids = []
         self._ready_heaps = ready_heaps or {}
         self.send_event(control.AssignPeers("run", [OTHER_PEER], OWN_PEER, False))
         self.send_event(events.LinkOpened(LINK_ID, "other"))
@@ -48,6 +49,8 @@ class WorkerDriver:
                 self.killed_names.append(name)
                 status = self.statuses.pop(name, ExecutorStatus())
                 self.send_event(events.ExecutorExited(self.executor_ids.pop(name), -9, status))
+            elif isinstance(command, SendTransfer):
+                self.transfer_ids.append(command.transfer_id)
             elif isinstance(command, StartExecutor):
                 name = command.stages[0].name
                 heap_bytes = self._ready_heaps.get(name, MIB)

@@ -172,6 +172,8 @@ class WorkerState:
                 self._handle_peer_message(event.link_id, event.message)
             case events.TransferFinished():
                 self._sender.finish_transfer(event.transfer_id)
+                if self._reclaimer.has_denied_offer:  # It precedes the producer's next block.
+                    self._receiver.grant_credit()
             case events.AllocationRequested():
                 self._supervision.handle_allocation(event)
             case events.MappingReserved():
@@ -295,6 +297,8 @@ class WorkerState:
                     raise ProtocolError(f"expected Hello, not {type(message).__name__}")
                 case peer.RequestCredit():
                     self._receiver.add_request(link, message)
+                case peer.ExpediteOffer():
+                    self._receiver.expedite_request(link, message.stage_index)
                 case peer.GrantCredit():
                     self._sender.spend_credit(link, message)
                 case peer.Transfer():

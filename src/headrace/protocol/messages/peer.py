@@ -46,6 +46,15 @@ class RequestCredit(_Message):
     is_required: bool = False
 
 
+class ExpediteOffer(_Message):
+    """Offered rows hold memory that a later stage of the sender needs.
+
+    The receiver answers the next offer for the stage if it fits, however full its queue is.
+    """
+
+    stage_index: int
+
+
 class GrantCredit(_Message):
     """Arena bytes are reserved for `request`. The receiver's calls take `batch_rows` rows."""
 
@@ -121,6 +130,7 @@ class SettleAttempts(_Message):
 PeerMessage = (
     Hello
     | RequestCredit
+    | ExpediteOffer
     | GrantCredit
     | RefuseCredit
     | ReturnCredit

@@ -14,7 +14,7 @@ the coordinator has lost the peer too, or after `MAX_PARTITIONED_INTERVALS`.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -24,6 +24,7 @@ from headrace.protocol.messages.control import Peer
 from headrace.protocol.messages.peer import (
     LINK_LOST,
     AttemptResult,
+    ExpediteOffer,
     Hello,
     RequestCredit,
     SettleAttempts,
@@ -62,6 +63,10 @@ class Link:
     received_requests: defaultdict[int, deque[RequestCredit]] = field(
         default_factory=lambda: defaultdict(deque)
     )
+    # By stage index: when `ExpediteOffer` was sent, until the next answer for that stage.
+    expedite_times_s: dict[int, float] = field(default_factory=dict)
+    # The stages for which it has been received.
+    expedited_indexes: set[int] = field(default_factory=set)
     granted_credits: dict[int, Credit] = field(default_factory=dict)
     # By the id of each attempt that is attached only because its last rows may arrive here: the
     # credits with which they could.
@@ -84,6 +89,8 @@ class LinkTable:
         self._next_dial_s: dict[str, float] = {}
         # The workers whose last dial has failed.
         self._failed_dial_ids: set[str] = set()
+        # When an expedited offer last got credit.
+        self.expedited_grant_s = -math.inf
         flow.settle_listeners.append(self.detach_attempts)
         flow.find_relay = self.find_relay
 
@@ -116,6 +123,22 @@ class LinkTable:
             self._next_dial_s[peer.worker_id] = math.inf
             self._context.emit(DialPeer(peer))
         return None
+
+    def expedite_offers(self, waiting_indexes: Collection[int]) -> None:
+        """Ask the peers to take the rows that must leave, if `waiting_indexes` are not upstream.
+
+        A peer that returns rows stops when this worker takes none, so its queue would stay full.
+        """
+        is_ancestor = self._context.tree.is_ancestor
+        for link in self.links.values():
+            for index, requests in link.sent_requests.items():
+                if (
+                    index not in link.expedite_times_s
+                    and any(r.is_required or index not in self._stage_indexes for r in requests)
+                    and not all(is_ancestor(other, index) for other in waiting_indexes)
+                ):
+                    link.expedite_times_s[index] = self._context.now_s
+                    self._context.emit(SendToPeer(link.link_id, ExpediteOffer(index)))
 
     def handle_open(self, link_id: int, dialed_worker_id: str | None) -> None:
         self.links[link_id] = Link(link_id, dialed_worker_id, self._context.now_s)

@@ -92,6 +92,8 @@ class Sender:
 
     def spend_credit(self, link: Link, grant: GrantCredit) -> None:
         context, request = self._context, grant.request
+        if request.stage_index in link.expedite_times_s:
+            self._links.expedited_grant_s = context.now_s
         queue = self._close_request(link, request)
         row_count = max(1, queue.row_count + 1)
         if not request.is_required:
@@ -192,6 +194,7 @@ class Sender:
         if request not in link.sent_requests[request.stage_index] or link.peer is None:
             raise ProtocolError(f"the peer answered {request}, which was not sent")
         link.sent_requests[request.stage_index].remove(request)
+        link.expedite_times_s.pop(request.stage_index, None)
         if not request.is_required:
             return self._flow.queues[request.stage_index]
         destination = Destination(link.peer.worker_id, link.peer.address, request.stage_index)
@@ -227,6 +230,10 @@ class Receiver:
             sum([item.is_required for item in requests]) if request.is_required else len(requests)
         )
         requests.insert(index, request)
+
+    def expedite_request(self, link: Link, stage_index: int) -> None:
+        if link.received_requests.get(stage_index):  # Otherwise the answer is on its way.
+            link.expedited_indexes.add(stage_index)
 
     def get_deficit_rows(self, pool: Pool) -> int:
         flow, stage_index = self._flow, pool.stage_index
@@ -266,6 +273,11 @@ class Receiver:
             )
             if offering:
                 self._fill_deficit(pool, offering, self.get_deficit_rows(pool))
+            for link in offering:
+                if pool.stage_index in link.expedited_indexes and self._may_exceed_window(
+                    link, pool
+                ):
+                    self._answer_next_request(link, pool)
             if any(self._is_supplier(link, pool.stage_index) for link in offering):
                 pool.queue.supplied_until_s = self._context.now_s + _OVERDUE_CREDIT_S
 
@@ -312,7 +324,7 @@ class Receiver:
     def _fill_deficit(self, pool: Pool, offering: list[Link], deficit_rows: int) -> None:
         if deficit_rows <= 0:
             return
-        stage_index, now_s = pool.stage_index, self._context.now_s
+        stage_index = pool.stage_index
         queued_bytes = 0 if pool.queue.is_starved else pool.queue.size_bytes
         room_bytes = self._flow.get_queue_limit(stage_index) - queued_bytes
         for link in self._links.links.values():
@@ -332,15 +344,34 @@ class Receiver:
             requests = link.received_requests[stage_index]
             if not (self._context.admission.is_admitted or requests[0].is_required):
                 return  # Only its own check requires a worker that is not admitted.
-            if (reply := self._answer_request(link, pool, requests[0])) is not None:
-                request = requests.popleft()
+            if request := self._answer_next_request(link, pool):
                 deficit_rows -= request.row_count
                 room_bytes -= request.size_bytes
-                if len(link.granted_credits) == 1:
-                    link.credit_activity_s = now_s
-                self._context.emit(SendToPeer(link.link_id, reply))
-            if reply is None or not requests:
+            if request is None or not requests:
                 offering.remove(link)
+
+    def _answer_next_request(self, link: Link, pool: Pool) -> RequestCredit | None:
+        """Return the request, unless it must wait for memory."""
+        requests = link.received_requests[pool.stage_index]
+        if (reply := self._answer_request(link, pool, requests[0])) is None:
+            return None
+        link.expedited_indexes.discard(pool.stage_index)
+        if len(link.granted_credits) == 1:
+            link.credit_activity_s = self._context.now_s
+        self._context.emit(SendToPeer(link.link_id, reply))
+        return requests.popleft()
+
+    def _may_exceed_window(self, link: Link, pool: Pool) -> bool:
+        """Return whether the next offer leaves room for the output of the running calls."""
+        context, flow = self._context, self._flow
+        if context.is_draining or flow.is_throttled or not context.admission.is_admitted:
+            return False
+        working_count = sum([executor.is_working for executor in pool.executors])
+        size_bytes = link.received_requests[pool.stage_index][0].size_bytes
+        free_bytes = flow.get_arena_limit() - context.ledger.arena.used_bytes
+        free_bytes -= int(working_count * pool.monitor.meter.output_row_bytes)
+        is_serving = pool.call_limit > 0 and bool(pool.executors) and not pool.is_stalled
+        return is_serving and size_bytes <= free_bytes
 
     def _has_required_offer(self, stage_index: int) -> bool:
         links = filter(self._is_responsive, self._links.links.values())

@@ -6,6 +6,7 @@ away from around it. Only if it still stalls with the worker to itself is anythi
 large. The ledger keeps the budget whatever happens here. See journal/memory-pressure.md.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from operator import attrgetter, itemgetter
@@ -77,6 +78,8 @@ class MemoryReclaimer:
         self._oversize = OversizeReporter(context, flow, supervision)
         self._stalled_tick_count = self._batch_count = 0
         self._repeat_counts: Counter[tuple[object, ...]] = Counter()
+        # Whether rows that a peer offers have found no room in the last tick.
+        self.has_denied_offer = False
 
     def handle_tick(self) -> None:
         """Apply at most one remedy for the first waiting request. All statuses are current."""
@@ -87,6 +90,7 @@ class MemoryReclaimer:
                 self._refuse_without_waiting(request)
         first_request = min(self._grants.waiting, key=_has_no_work, default=None)
         denied_bytes, self._flow.denied_bytes = self._flow.denied_bytes, 0
+        self._expedite_offers(denied_bytes)
         # Short tasks can all fall between the samples of several ticks.
         batch_count = sum([pool.counters.batch_count for pool in self._pools])
         is_moving = batch_count != self._batch_count or self._is_moving(first_request, denied_bytes)
@@ -142,20 +146,35 @@ class MemoryReclaimer:
         ):
             self._oversize.refuse_request(request, suspect)
 
+    def _expedite_offers(self, denied_bytes: int) -> None:
+        """Moving queued rows to a peer that has memory for them is the remedy that loses nothing."""
+        indexes = [i for i, queue in enumerate(self._flow.queues) if queue.offered_rows]
+        self.has_denied_offer = bool(denied_bytes and indexes)
+        indexes = indexes if denied_bytes else []
+        indexes += [request.pool.stage_index for request in self._grants.waiting]
+        if indexes and not any(executor.is_working for executor in self._executors):
+            self._links.expedite_offers(indexes)
+
+    def _measure_peer_wait(self, request: MemoryRequest) -> float:
+        return self._context.now_s - max(request.since_s, self._links.expedited_grant_s)
+
     def _is_moving(self, request: MemoryRequest | None, denied_bytes: int) -> bool:
         if any(e.is_working or e.sample.is_heap_stale or e.is_stopping for e in self._executors):
             return True
         if self._flow.loading_position is not None or self._bundles.is_freeing_writer:
             return True
         if request:
-            wait_s = self._context.now_s - request.since_s
+            wait_s = self._measure_peer_wait(request)
             is_mutual = wait_s >= _MUTUAL_DEADLINE_S and self._has_returning_offers()
             return self._may_await_peers(request) and not is_mutual
+        times_s = [t for link in self._links.links.values() for t in link.expedite_times_s.values()]
+        if self._context.now_s < max(times_s, default=-math.inf) + _MUTUAL_DEADLINE_S:
+            return True
         free_bytes = self._ledger.available_bytes + self._ledger.provisional_bytes - GRANULE_BYTES
         return denied_bytes <= max(0, free_bytes) or bool(self._flow.outgoing_transfers)
 
     def _may_await_peers(self, request: MemoryRequest) -> bool:
-        wait_s = self._context.now_s - request.since_s
+        wait_s = self._measure_peer_wait(request)
         is_mutual = any(queue.offered_rows for queue in self._flow.reorder_queues.values())
         deadline_s = _MUTUAL_DEADLINE_S if is_mutual else _PEER_DEADLINE_S
         return wait_s < deadline_s and self._awaits_peers(request)
