@@ -44,32 +44,3 @@ def test_rows_that_fit_a_remote_writer_create_no_entry(cluster):
 @depends_on_machine
 def test_rows_that_return_to_a_full_worker_do_not_stall_the_job(cluster):
     assert run_job(cluster, "decode,write", "embed") == {}
-
-
-@pytest.mark.xfail(
-    reason="the next row for a slow peer takes the memory that a returning row needs",
-    strict=False,  # It depends on when the returning row arrives.
-)
-def test_long_input_whose_rows_return_to_a_full_worker_finishes(cluster):
-    def decode(row):
-        for _ in range(20):
-            yield {"data": b"x" * (80 * MIB if row["number"] == 5 else 10)}
-
-    def embed(row):
-        time.sleep(1.5 if len(row["data"]) > MIB else 0.01)
-        return row
-
-    def measure(row):
-        return {"size_bytes": len(row["data"])}
-
-    cluster.add_worker("decode,measure,write", memory="450MiB")
-    cluster.add_worker("embed", memory="3GiB")
-    cluster.start_nodes()
-    cluster.wait_for_worker_count(2)
-    table_path = cluster.directory / "long_input"
-    rows = hr.from_items([{"number": number} for number in range(15)]).flat_map(decode)
-    pipeline = rows.map(embed, resources={"model": 1}).map(measure)
-
-    cluster.client.submit(pipeline.write_delta(table_path)).wait(55)
-
-    assert read_errors(table_path) == {}

@@ -147,7 +147,7 @@ class MemoryReclaimer:
             self._oversize.refuse_request(request, suspect)
 
     def _expedite_offers(self, denied_bytes: int) -> None:
-        """Moving queued rows to a peer that has memory for them is the remedy that loses nothing."""
+        """Move queued rows to a peer that has memory for them, which loses no work."""
         indexes = [i for i, queue in enumerate(self._flow.queues) if queue.offered_rows]
         self.has_denied_offer = bool(denied_bytes and indexes)
         indexes = indexes if denied_bytes else []
