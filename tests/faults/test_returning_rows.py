@@ -58,7 +58,7 @@ def test_rows_that_return_to_a_worker_with_a_large_model_create_no_entry(cluster
             activations = np.ones(3 * len(row["data"]), np.uint8)
             return {"size_bytes": activations.nbytes}
 
-    cluster.add_worker("decode,Model,write", memory="735MiB")
+    cluster.add_worker("decode,Model,write", memory="700MiB")
     cluster.add_worker("embed", memory="1500MiB")
     rows = hr.from_items(range(3)).flat_map(decode).map(embed, resources={"model": 1})
 

@@ -244,7 +244,7 @@ class WorkerState:
                 self._context.transient_errors = event.transient_errors
                 self._suspects.crashing_indexes = event.crashing_indexes
                 self._context.has_peers = bool(event.peers)
-                self._flow.assigned_hosts = event.hosts
+                self._flow.host_selector.set_hosts(event.hosts, event.host_slot_count)
                 self._bundles.set_schemas(event.schemas)
                 if not self._context.is_draining:
                     self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
@@ -326,6 +326,8 @@ class WorkerState:
         self._supervision.set_inherited_bytes(tick.inherited_bytes)
         self._context.allocations.decay(elapsed_s)
         self._flow.handle_tick(elapsed_s)
+        executors = self._supervision.executors.values()
+        self._flow.host_selector.update_loads(self._flow.iterate_present_attempts(executors))
         self._lease_buffer.handle_tick(elapsed_s)
         self._bundles.handle_tick(elapsed_s)
         for executor_id, sample in tick.samples.items():
@@ -340,8 +342,8 @@ class WorkerState:
         self._links.handle_tick(tick.silent_link_ids)
         self._part_requests.handle_tick()
         self._supervision.settle_failures()  # A release must not replace their result.
-        self._links.release_attempts(self._supervision.executors.values())
-        self._drain.handle_tick(self._supervision.executors.values())
+        self._links.release_attempts(executors)
+        self._drain.handle_tick(executors)
         self._tick_interval_s = compute_tick_interval(self._context, self._pools)
         self._context.is_steady = self._tick_interval_s > events.TICK_INTERVAL_S
         if now_s >= self._next_heartbeat_s and not self._context.is_provisional:

@@ -9,7 +9,7 @@ from itertools import chain, filterfalse
 from msgspec.structs import replace
 
 from headrace.coordinator.commands import Outbox
-from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.concurrency import CallLimits, count_slots
 from headrace.coordinator.scheduling.intervals import (
     compute_heartbeat_interval,
     compute_min_bundle_age,
@@ -59,6 +59,8 @@ class Pairing:
         self._stalled_holder_ids: set[str] = set()
         # For each stage that needs all rows of an attempt on one worker.
         self._hosts: dict[int, Routes] = {}
+        # The slots of that stage per lease holder.
+        self._host_slot_counts: dict[int, int] = {}
         self._heartbeats: dict[str, Heartbeat] = {}
         # Both map a worker to other workers and the times at which these entries expire.
         self._unreachable: dict[str, dict[str, float]] = {}
@@ -158,7 +160,11 @@ class Pairing:
                 interval_s,
                 age_s,
                 max_age_s,
-                hosts={index: peers[ids[0]] if ids else None for index, ids in host_ids.items()},
+                hosts={
+                    index: [(peers[key], self._count_host_slots(key, index)) for key in ids]
+                    for index, ids in host_ids.items()
+                },
+                host_slot_count=max(map(self._host_slot_counts.__getitem__, host_ids), default=0),
                 call_limits=self._limits.get_limits(worker_id),
                 schemas=self.schemas,
                 draining_writer_id=previous_id if previous_id in self.draining_ids else None,
@@ -228,10 +234,32 @@ class Pairing:
         ):
             previous = previous_hosts.get(stage_index, {})
             consumers = self._list_consumers(stage_index)
-            holder_ids = membership.workers_by_stage[0].keys() - consumers
-            hosts = self._hosts[stage_index] = {k: previous.get(k, []) for k in sorted(holder_ids)}
-            trim_routes(hosts, consumers, 1)
-            fill_routes(hosts, consumers, 1, self._get_unreachable)
+            holders, stage = membership.workers_by_stage[0], membership.stages[stage_index]
+            hosts = {key: previous.get(key, []) for key in sorted(holders.keys() - consumers)}
+            self._spread_routes(hosts, consumers)
+            # The slots of a worker that holds no leases get only the inputs of others.
+            unfed_ids = {key: None for key in consumers if key not in holders}
+            if stage.resources and unfed_ids:
+                sharing = {key: previous.get(key, []) for key in consumers if key in holders}
+                self._spread_routes(sharing, unfed_ids)
+                for key, host_ids in sharing.items():
+                    unreachable_ids = self._get_unreachable(key)
+                    hosts[key] = [key, *filterfalse(unreachable_ids.__contains__, host_ids)]
+            slot_count = sum(self._count_host_slots(key, stage_index) for key in consumers)
+            self._hosts[stage_index] = hosts
+            self._host_slot_counts[stage_index] = math.ceil(slot_count / max(1, len(holders)))
+
+    def _count_host_slots(self, worker_id: str, stage_index: int) -> int:
+        stage, spec = self._membership.stages[stage_index], self._membership.workers[worker_id]
+        return max(1, int(count_slots(stage, spec))) if stage.resources else 1
+
+    def _spread_routes(self, routes: Routes, consumer_ids: Collection[str]) -> None:
+        """Give each producer several consumers, and each consumer a producer."""
+        if routes:
+            covering_fan_out = math.ceil(len(consumer_ids) / len(routes))
+            fan_out = min(max(STAGE_FAN_OUT, covering_fan_out), len(consumer_ids))
+            trim_routes(routes, consumer_ids, fan_out)
+            fill_routes(routes, consumer_ids, fan_out, self._get_unreachable)
 
     def _update_routes(self) -> None:
         membership, previous_routes, self._routes = self._membership, self._routes, {}
@@ -241,11 +269,7 @@ class Pairing:
             parent_index = membership.tree.get_parent(stage_index)
             producer_ids = membership.workers_by_stage[parent_index].keys() - consumers
             routes = {key: previous.get(key, []) for key in sorted(producer_ids)}
-            if routes:
-                covering_fan_out = math.ceil(len(consumers) / len(routes))
-                fan_out = min(max(STAGE_FAN_OUT, covering_fan_out), len(consumers))
-                trim_routes(routes, consumers, fan_out)
-                fill_routes(routes, consumers, fan_out, self._get_unreachable)
+            self._spread_routes(routes, consumers)
             self._routes[stage_index] = routes
 
     def _update_writers(self) -> None:

@@ -465,9 +465,11 @@ class AssignPeers(RunMessage):
     min_bundle_age_s: float = MIN_BUNDLE_AGE_S
     # Files close sooner while workers are being lost. `min_bundle_age_s` takes precedence.
     max_bundle_age_s: float = math.inf
-    # By stage index: the worker that runs an ordered stage which this worker lacks. No attempt
-    # starts while one is None.
-    hosts: dict[int, Peer | None] = {}
+    # By stage index: the workers that run an ordered stage for this one, each with its slots,
+    # unless it runs all its attempts itself. No attempt starts while a list is empty.
+    hosts: dict[int, list[tuple[Peer, int]]] = {}
+    # How many of their slots this worker must feed, each with an input of its own.
+    host_slot_count: int = 0
     # By stage index: this worker's share of `max_concurrency`, or 0 if the stage is disabled.
     call_limits: dict[int, int] = {}
     # The schema of each table, once a bundle of this run has been accepted.

@@ -116,8 +116,8 @@ class Sender:
             if attempt.producer_ids or context.admission.unmatched_mask:
                 producer_ids = attempt.producer_ids | context.admission.producer_ids
                 transfer.producer_ids[attempt.attempt_id] = producer_ids
-            if attempt.hosts:
-                transfer.hosts[attempt.attempt_id] = attempt.hosts
+            if self._flow.reorder_queues:
+                transfer.hosts[attempt.attempt_id] = self._flow.host_selector.assign_hosts(attempt)
             if attempt.role != "ordinary":
                 transfer.roles[attempt.attempt_id] = attempt.role
             if attempt.options:
@@ -344,10 +344,10 @@ class Receiver:
             requests = link.received_requests[stage_index]
             if not (self._context.admission.is_admitted or requests[0].is_required):
                 return  # Only its own check requires a worker that is not admitted.
-            if request := self._answer_next_request(link, pool):
-                deficit_rows -= request.row_count
-                room_bytes -= request.size_bytes
-            if request is None or not requests:
+            if answered := self._answer_next_request(link, pool):
+                deficit_rows -= answered.row_count
+                room_bytes -= answered.size_bytes
+            if answered is None or not requests:
                 offering.remove(link)
 
     def _answer_next_request(self, link: Link, pool: Pool) -> RequestCredit | None:

@@ -21,6 +21,9 @@ _THREAD_UTILIZATION = 0.8
 _MIN_HALVED_BYTES = 2 * MIB
 # A large batch shrinks only while its stage stays this much faster than the slowest one.
 _MIN_CAPACITY_FACTOR = 1.25
+# The executors that feed an ordered stage leave this share of the memory to the queues. If some
+# do not fit, queued inputs feed more slots than the others would: a queue shrinks as it is read.
+_MIN_QUEUE_SHARE = 1 / 8
 # Calls in flight before a latency is known.
 INITIAL_CALL_COUNT = 4
 
@@ -112,6 +115,11 @@ class _Allocation:
     def add_surplus(self, max_counts: list[int], reserve_bytes: float) -> None:
         while (index := self.add_executors(max_counts, max(0.0, reserve_bytes))) is not None:
             max_counts[index] = 0
+
+    def add_all_or_none(self, counts: list[int], reserve_bytes: float) -> None:
+        previous = list(self.counts), self.free_bytes
+        if self.add_executors(counts, reserve_bytes) is not None:
+            self.counts, self.free_bytes = previous
 
     def _compute_capacity(self, index: int) -> float:
         return self._models[index].compute_capacity(self.counts[index], self.batches[index])
@@ -229,9 +237,11 @@ def _divide_memory(
         gain = alternative.throughput / allocation.throughput - 1
         if allocation.free_bytes < 0 or gain > limits.uncertainty + start_s / limits.horizon_s:
             allocation = alternative
-    # What remains keeps loaded executors, and half of the rest adds some for bursts.
+    # What remains keeps loaded executors and feeds ordered ones. Half of the rest is for bursts.
     allocation.add_surplus(loaded_counts, reserve_bytes=0)
     peak_bytes = sum(model.profile.peak_heap_bytes - model.profile.heap_bytes for model in models)
+    feeding_counts = [int(min(m.bounds.feeding_count, m.bounds.max_executors)) for m in models]
+    allocation.add_all_or_none(feeding_counts, peak_bytes + _MIN_QUEUE_SHARE * limits.memory_bytes)
     allocation.add_surplus(
         [m.max_executors for m in models], (allocation.free_bytes + peak_bytes) / 2
     )

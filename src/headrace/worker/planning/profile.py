@@ -62,6 +62,8 @@ class StageBounds:
     # How many of the fused stages could run apart from the rest, and the rest's share of the time.
     split_count: int = 0
     split_share: float = 0.0
+    # The executors that ordered stages need, however few its rate would need.
+    feeding_count: int = 0
 
 
 class StageMeter:

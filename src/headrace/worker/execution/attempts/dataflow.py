@@ -20,6 +20,7 @@ from headrace.protocol.stage_tree import ALL_TABLES
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.attempts.attempt import Attempt, InputLimits
+from headrace.worker.execution.attempts.hosts import HostSelector
 from headrace.worker.execution.attempts.prefix import OutputPrefix
 from headrace.worker.execution.attempts.queue import INPUT_WINDOW_S, MAX_SEGMENT_COUNT, SegmentQueue
 from headrace.worker.execution.attempts.reordering import ReorderQueue
@@ -81,8 +82,7 @@ class Dataflow:
         # The stages at which all segments of an attempt converge on one worker.
         self.converging_indexes = [*self.reorder_queues, context.write_index]
         self.outboxes: dict[Destination, SegmentQueue] = defaultdict(SegmentQueue)
-        # The `Attempt.hosts` of new attempts, where that is not this worker.
-        self.assigned_hosts: dict[int, Peer | None] = {}
+        self.host_selector = HostSelector(context.peer, self.reorder_queues)
         # By reordering stage and attempt id: the path after which segments must not move for now.
         self.paused_paths: dict[int, dict[int, SegmentPath]] = {i: {} for i in self.reorder_queues}
         # Those segments, by stage index. They count in no window, so they block no other attempt.
@@ -162,11 +162,6 @@ class Dataflow:
                     attempt.prefix = OutputPrefix(options.max_row_count)
             if attempt.role in ("isolated", "probe"):
                 self.isolated_positions.add(attempt.position)
-        if self.reorder_queues and attempt.hosts is None:
-            attempt.hosts = {
-                i: attempt.get_required_host(i) or self.assigned_hosts.get(i) or own_peer
-                for i in self.reorder_queues
-            }
 
     def settle_attempts(self, attempt_ids: Iterable[int], result: AttemptResult) -> None:
         """End the attempts that still exist, drop their queued rows and notify the listeners."""
@@ -453,7 +448,8 @@ class Dataflow:
         limit_bytes = self.get_queue_limit(stage_index)
         queue = self.queues[stage_index]
         size_bytes, segment_count, row_level = queue.size_bytes, len(queue), 0.0
-        if queue.is_starved:
+        # With several hosts, `is_host_full` and pauses bound the queue of this one.
+        if queue.is_starved or self.host_selector.count_hosts(stage_index) > 1:
             size_bytes = segment_count = 0
         # Finished rows need no more computation, so only memory limits them.
         elif stage_index < self._context.write_index and not is_urgent:
@@ -467,6 +463,27 @@ class Dataflow:
                 segment_count += len(outbox)
         return max(row_level, size_bytes / limit_bytes, segment_count / MAX_SEGMENT_COUNT)
 
+    def is_host_full(self, attempt_id: int | None, stage_index: int) -> bool:
+        """Return whether a stage's rows of an attempt would take the window of other slots."""
+        attempt = None if attempt_id is None else self.attempts.get(attempt_id)
+        for index, host in (attempt.hosts or {}).items() if attempt else ():
+            host_count, queue = self.host_selector.count_hosts(index), self.queues[index]
+            if not self._tree.is_ancestor(stage_index, index):
+                continue
+            if host == self._context.peer:
+                if host_count > 1 and not queue.is_starved and queue.row_level >= 1:
+                    return True
+            elif outbox := self.outboxes.get(Destination(host.worker_id, host.address, index)):
+                level = outbox.size_bytes / self.get_queue_limit(index)
+                if 2 * host_count * max(level, len(outbox) / MAX_SEGMENT_COUNT) >= 1:
+                    return True
+        return False
+
+    def iterate_present_attempts(self, executors: Iterable[ExecutorState]) -> Iterator[Attempt]:
+        """Yield the attempts that have rows in a queue, a transfer or a task."""
+        attempt_ids = {segment.attempt_id for segment in self.iterate_segments(executors)}
+        yield from filter(None, map(self.attempts.get, attempt_ids))
+
     def handle_tick(self, elapsed_s: float) -> None:
         for queue in self.get_all_queues():
             queue.handle_tick(elapsed_s)
@@ -478,10 +495,10 @@ class Dataflow:
         own_peer, target_index, discarded = self._context.peer, route.target_index, []
         segments_by_host: dict[Peer, list[Segment]] = defaultdict(list)
         is_final = target_index == self._context.write_index
+        assign_hosts = self.host_selector.assign_hosts
         for segment in segments:
             attempt = self.attempts[segment.attempt_id]
-            hosts = attempt.hosts
-            host = hosts.get(target_index, attempt.writer) if hosts else attempt.writer
+            host = attempt.writer if is_final else assign_hosts(attempt)[target_index]
             if attempt.role == "canary" and is_final and host == own_peer:
                 discarded.append(segment)
             elif attempt.prefix and is_final and host == own_peer:
@@ -513,7 +530,7 @@ class Dataflow:
                 segment.attempt_id, segment.path
             )
             if is_paused and stage_index == target_index:
-                hosts = self.attempts[segment.attempt_id].hosts or {}
+                hosts = self.host_selector.assign_hosts(self.attempts[segment.attempt_id])
                 is_paused = hosts[target_index] != self._context.peer
             (parked if is_paused else others).append(segment)
         self._parked[stage_index].extend(parked)

@@ -315,7 +315,7 @@ class LeaseBuffer:
         """Whether the next attempt has no worker for some stage. A replay names its own."""
         if self.canaries.unstarted and self.canaries.unstarted[0].is_replay:
             return False
-        return self._is_paused or None in self._flow.assigned_hosts.values()
+        return self._is_paused or self._flow.host_selector.lacks_host
 
     def _is_pinned(self, position: int) -> bool:
         """Return whether the input must start here, as another lease would be an ordinary one."""

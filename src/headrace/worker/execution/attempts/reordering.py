@@ -9,6 +9,9 @@ from headrace.batch.sequence import SegmentPath, is_last_path, is_next_path
 from headrace.protocol.messages.segment import Segment
 from headrace.worker.execution.attempts.queue import MAX_SEGMENT_COUNT, SegmentQueue
 
+# The limit is half of the arena, so a quarter of that remains for other rows.
+_WHOLE_INPUT_LOAD = 1.5
+
 
 @dataclass(slots=True)
 class _Stream:
@@ -24,6 +27,10 @@ class _Stream:
     @property
     def first_path(self) -> SegmentPath:
         return self.ready[0].path if self.ready else self.early[0][0]
+
+    @property
+    def has_last_segment(self) -> bool:
+        return bool(self.ready) and is_last_path(self.ready[-1].path)
 
     def add_segment(self, segment: Segment) -> None:
         self.size_bytes += segment.size_bytes
@@ -57,6 +64,9 @@ class ReorderQueue(SegmentQueue):
         # The attempts that a later stage has paused, and those whose rows executors are emitting.
         self.paused_ids: set[int] = set()
         self.emitting_ids: list[int | None] = []
+        # Whether an executor idles although a source has further inputs, and whether that source
+        # can start one only after it has emitted the rest of another.
+        self.awaits_input = self.takes_whole_inputs = False
 
     def __len__(self) -> int:
         return self._segment_count
@@ -68,8 +78,8 @@ class ReorderQueue(SegmentQueue):
     def is_starved(self) -> bool:
         if not self.paused_ids.isdisjoint([*self._open_ids, *self.emitting_ids]):
             return True
-        if not self._open_ids:
-            return not self.has_ready_segment(None)
+        if (self.awaits_input or not self._open_ids) and not self.has_ready_segment(None):
+            return True
         return any(not self._streams[key].ready for key in self._open_ids)
 
     def has_ready_segment(self, open_segment: Segment | None) -> bool:
@@ -135,13 +145,17 @@ class ReorderQueue(SegmentQueue):
     def find_excess_attempts(self, limit_bytes: float) -> dict[int, SegmentPath]:
         """Return the attempts that must pause, each with the path of its first queued segment.
 
-        Half of the limit is for the attempts that are open.
+        Half of the limit is for the attempts that are open. With `takes_whole_inputs`, the oldest
+        one goes on until all have `_WHOLE_INPUT_LOAD` times the limit, so that its source ends.
         """
         open_share = 1 / (2 * max(1, len(self._open_ids)))
         if self.size_bytes / limit_bytes + len(self) / MAX_SEGMENT_COUNT <= open_share:
             return {}
         loads = {key: stream.measure_load(limit_bytes) for key, stream in self._streams.items()}
         excess_ids = {key for key in self._open_ids if loads[key] > open_share}
+        if self.takes_whole_inputs and sum(loads.values()) < _WHOLE_INPUT_LOAD:
+            unfinished_ids = (k for k, s in self._streams.items() if not s.has_last_segment)
+            excess_ids.discard(next(filter(self._open_ids.__contains__, unfinished_ids), -1))
         waiting_ids = loads.keys() - self._open_ids
         if sum([loads[key] for key in waiting_ids]) > 1 / 2:
             excess_ids |= waiting_ids

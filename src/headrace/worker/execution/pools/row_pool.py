@@ -11,6 +11,7 @@ from headrace.units import MIB
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.attempts.queue import WINDOW_S
+from headrace.worker.execution.attempts.reordering import ReorderQueue
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.part_sizing import (
     add_split_options,
@@ -100,6 +101,23 @@ class RowPool(Pool):
         return bool(self.flow.queues[self.split_index]) and not is_expedited
 
     @property
+    def _feeding_count(self) -> int:
+        """The inputs that it must emit at once, because an ordered executor takes only one."""
+        if not (self._is_source and self.flow.reorder_queues):
+            return 0
+        is_ancestor = self.context.tree.is_ancestor
+        if not any(is_ancestor(self.output_index - 1, i) for i in self.flow.reorder_queues):
+            return 0
+        counts = [pool.plan.running_count for pool in self.later_pools if pool.is_reordered]
+        return max([self.flow.host_selector.slot_count, *counts])
+
+    @property
+    def _primary_count(self) -> int:
+        """The tasks of a source that proceed although the next queue has rows."""
+        has_remote_slots = self.flow.host_selector.slot_count > 1
+        return max(self.plan.running_count, self._feeding_count if has_remote_slots else 0)
+
+    @property
     def _surplus_level(self) -> float:
         """The fill level of the next queue below which tasks beyond `running_count` proceed."""
         if self.context.is_out_of_inputs and self.plan.running_count > 1:
@@ -136,6 +154,8 @@ class RowPool(Pool):
 
     def handle_tick(self, elapsed_s: float) -> None:
         super().handle_tick(elapsed_s)
+        if (reorder_queue := self.flow.reorder_queues.get(self.stage_index)) is not None:
+            self._request_inputs(reorder_queue)
         if self.split_index is not None:
             self._update_run_ahead()
             if self.context.is_draining:
@@ -151,6 +171,19 @@ class RowPool(Pool):
                 for task_id in executor.tasks.keys() - self._shared_ids:
                     self.context.emit(SendToExecutor(executor.executor_id, ShareTask(task_id)))
             self._shared_ids = frozenset(task_ids)
+
+    def _request_inputs(self, queue: ReorderQueue) -> None:
+        """Tell the sources if a planned executor idles, which rows of open inputs cannot end."""
+        sources = [p for p in self.earlier_pools if isinstance(p, RowPool) and p._is_source]
+        sources = [pool for pool in sources if pool.queue.has_ready_segment(None)]
+        queue.awaits_input = (
+            bool(sources)
+            and self.count_calls(self.executors) < min(self.plan.running_count, self.call_limit)
+            and any(executor.is_ready and executor.is_idle for executor in self.executors)
+        )
+        queue.takes_whole_inputs = queue.awaits_input and any(
+            pool.count_calls(pool.executors) >= pool.plan.executor_count for pool in sources
+        )
 
     def _request_markers(self) -> None:
         """Let the writers store each finished unit, so that the drain's deadline discards few."""
@@ -181,6 +214,7 @@ class RowPool(Pool):
             task_count=task_count if may_split else math.inf,
             split_count=split_count,
             split_share=split_share,
+            feeding_count=self._feeding_count,
         )
 
     def may_grant_block(self, executor: ExecutorState) -> bool:
@@ -190,10 +224,12 @@ class RowPool(Pool):
             self._backpressure_s = self.context.now_s
             return False
         has_room = self.has_output_room(executor.tasks.values(), self._surplus_level)
-        is_surplus = not has_room and self._count_older_tasks(executor) >= self.plan.running_count
+        is_surplus = not has_room and self._count_older_tasks(executor) >= self._primary_count
         if is_surplus and not any(self._is_check(t.segments[0]) for t in executor.tasks.values()):
             return False
         is_paused = executor.emitting_id in self.flow.find_paused_attempts(self.stage_index)
+        if self.flow.host_selector.slot_count > 1:
+            is_paused |= self.flow.is_host_full(executor.emitting_id, self.output_index - 1)
         return not is_paused and (executor.is_running or self._may_use_core())
 
     def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
@@ -267,13 +303,16 @@ class RowPool(Pool):
             return False
         starts_inputs = self._is_source and not self.is_reordered
         if starts_inputs and self.flow.find_paused_attempts(self.stage_index):
-            return False
+            queues = [self.flow.reorder_queues.get(pool.stage_index) for pool in self.later_pools]
+            is_awaited = any(queue is not None and queue.awaits_input for queue in queues)
+            if not (is_awaited and busy_count < self._feeding_count):
+                return False
         if self._awaits_queued_parts:
             return False
         if starts_inputs and self._is_check(next(iter(self.queue))):
             return True  # The running inputs may keep the next queue full for hours.
         # An input that is begun holds memory and cannot move, so a surplus executor waits longer.
-        is_surplus = self._is_source and busy_count >= self.plan.running_count
+        is_surplus = self._is_source and busy_count >= self._primary_count
         max_level = self._surplus_level if is_surplus else 1
         # A task whose first row takes longer than the next queue lasts must start before then.
         return self.has_output_room(max_level=max_level) or self.monitor.has_late_output
