@@ -1,7 +1,7 @@
 """The state machine of one worker in one run: events in, commands out, no I/O and no clock."""
 
 import math
-from collections import Counter
+from collections import ChainMap, Counter
 from typing import assert_never
 
 from headrace.errors import ProtocolError
@@ -9,7 +9,7 @@ from headrace.protocol.messages import control, peer
 from headrace.protocol.messages.executor import BundleWritten
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.messages.reports import StageCounters, StageReport
-from headrace.protocol.messages.segment import NO_BLOCK
+from headrace.protocol.messages.segment import NO_BLOCK, Segment
 from headrace.worker import events
 from headrace.worker.commands import Command
 from headrace.worker.context import RunContext
@@ -23,6 +23,7 @@ from headrace.worker.execution.attempts.bundles import BundleTracker
 from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.attempts.lease_buffer import LeaseBuffer
 from headrace.worker.execution.grants import GrantQueue
+from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool_set import PoolSet
 from headrace.worker.execution.pools.row_pool import RowPool
 from headrace.worker.execution.pools.stage_totals import StageTotals
@@ -72,6 +73,9 @@ class WorkerState:
         )
         self._part_requests = PartRequests(context, self._links, pools, self._receiver)
         self._drain = Drain(context, flow)
+        # Those for which an executor may still be making a call.
+        self._ended_attempts: dict[int, Attempt] = {}
+        flow.settle_listeners.append(self._retain_ended_attempts)
         self.ledger = context.ledger
         # The commit of held bundles may need this worker to rewrite files, or to be compared.
         self.must_request_exit = False
@@ -140,15 +144,27 @@ class WorkerState:
         """
         if (executor := self._supervision.executors.get(executor_id)) is None:
             return []
-        attempts = self._flow.attempts
+        attempts = ChainMap(self._flow.attempts, self._ended_attempts)
         is_identified = (
             attempt_id in attempts and not self._supervision.get_pool(executor).is_concurrent
         )
         if is_identified and (record := attempts[attempt_id].record):
             return [(record.input_id, attempts[attempt_id])]
-        input_ids = {segment.attempt_id: segment.input_id for segment in executor.list_segments()}
+        input_ids = {item.attempt_id: item.input_id for item in _list_sent_segments(executor)}
         keys = [attempt_id] if is_identified and attempt_id in input_ids else input_ids
         return [(input_ids[key], attempts[key]) for key in keys if key in attempts]
+
+    def _retain_ended_attempts(self, attempts: list[Attempt], result: peer.AttemptResult) -> None:
+        """A file that the rest of such a call opens would otherwise belong to no input."""
+        is_whole = result in ("done", "empty")
+        if ended := {a.attempt_id: a for a in attempts if not is_whole or a.role != "ordinary"}:
+            ended |= self._ended_attempts
+            self._ended_attempts = {
+                segment.attempt_id: ended[segment.attempt_id]
+                for executor in self._supervision.executors.values()
+                for segment in _list_sent_segments(executor)
+                if segment.attempt_id in ended
+            }
 
     def check_invariants(self) -> None:
         """Assert that each arena block has exactly the references that the state accounts for."""
@@ -440,3 +456,9 @@ class WorkerState:
                 1.0, self._pool_set.compute_supply_rate(stage_index), surplus_rows * is_split
             )
         return report
+
+
+def _list_sent_segments(executor: ExecutorState) -> list[Segment]:
+    """Include those that another executor has taken over, since this one may yet run them."""
+    segments = [segment for task in executor.tasks.values() for segment in task.segments]
+    return [*segments, executor.open_segment] if executor.open_segment else segments
