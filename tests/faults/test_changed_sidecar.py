@@ -68,9 +68,8 @@ def test_stored_parts_have_one_version_of_a_sidecar_that_is_not_recorded(
             worker.wait()
         (tmp_path / "recording.txt").write_text("new")
         start_workers()
-        # A call that outlasts its attempt makes the table record the file, as one of no input.
         wait_until(lambda: job.get_status().has_ended or is_worker_excluded())
-        expected_texts = [] if is_worker_excluded() else ["new"] * ROW_COUNT
+        assert not is_worker_excluded()
 
     rows = read_table(str(tmp_path / "table"))
-    assert [row["text"] for row in rows if row["input_id"] == "recording"] == expected_texts
+    assert [row["text"] for row in rows if row["input_id"] == "recording"] == ["new"] * ROW_COUNT
