@@ -7,7 +7,7 @@ import zipfile
 WHEEL_METADATA = "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n"
 
 
-def build_wheel(directory, name, version, source="", dependencies=(), files=None):
+def build_wheel(directory, name, version, source="", dependencies=(), files=None, has_module=True):
     """Return the path of a wheel whose module `name` has `VERSION` and `source`."""
     metadata_directory = f"{name}-{version}.dist-info"
     headers = ["Metadata-Version: 2.1", f"Name: {name}", f"Version: {version}"]
@@ -18,6 +18,8 @@ def build_wheel(directory, name, version, source="", dependencies=(), files=None
         f"{metadata_directory}/WHEEL": WHEEL_METADATA,
         **(files or {}),
     }
+    if not has_module:
+        del contents[f"{name}/__init__.py"]
     entries = []
     for path, text in contents.items():
         digest = base64.urlsafe_b64encode(hashlib.sha256(text.encode()).digest()).rstrip(b"=")

@@ -11,6 +11,8 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
+from headrace.protocol.messages.job import REQUIRED_LOCATIONS_NAME
+
 
 def is_library_class(cls: type) -> bool:
     """Return whether a library defines `cls`, as opposed to building it from the user's code."""
@@ -39,19 +41,20 @@ def is_library_module(name: object) -> bool:
 
 @cache
 def is_replaced_module(name: str) -> bool:
-    """Return whether this executor imports a job's requirement for the client's module `name`.
-
-    Only a local package with native code is otherwise imported from an installed copy.
-    """
-    parts = name.split(".")
-    if parts[0] in sys.stdlib_module_names:
-        return False
-    for length in range(1, len(parts) + 1):
+    """Return whether this executor imports a job's requirement for the client's module `name`."""
+    parts, locations = name.split("."), _list_required_locations()
+    for length in range(1, len(parts) + 1) if locations else ():
         module = importlib.import_module(".".join(parts[:length]))
         if filename := getattr(module, "__file__", None):  # A namespace package has none.
-            directories = map(Path, getattr(module, "__path__", ()))
-            return is_library_path(filename) and not any(any(d.rglob("*.so")) for d in directories)
+            return any(map(Path(filename).resolve().is_relative_to, locations))
     return False
+
+
+@cache
+def _list_required_locations() -> list[Path]:
+    paths = (Path(directory, REQUIRED_LOCATIONS_NAME) for directory in sys.path)
+    text = next((path.read_bytes() for path in paths if os.access(path, os.R_OK)), b"")
+    return [Path(os.fsdecode(item)).resolve() for item in text.split(b"\0") if item]
 
 
 def find_local_module(namespace: dict[str, Any]) -> ModuleType | None:

@@ -19,6 +19,9 @@ OnChange = Literal["error", "replay", "reprocess", "keep"]
 DEFAULT_TIMEOUT_S = 600.0
 # The `__name__` of the user's script under `python`, and under `headrace run`.
 SCRIPT_MODULE_NAMES = ("__main__", "__pipeline__")
+# A file beside a worker's copies of the local modules. It lists where those of the requirements
+# are, with null bytes as separators.
+REQUIRED_LOCATIONS_NAME = ".required"
 
 
 class StageSpec(Struct, frozen=True, kw_only=True):

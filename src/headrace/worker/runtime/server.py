@@ -7,6 +7,7 @@ import io
 import ipaddress
 import logging
 import math
+import os
 import secrets
 import shutil
 import signal
@@ -25,7 +26,7 @@ from headrace.libc import set_malloc_thresholds
 from headrace.memory.shared import SharedMemory
 from headrace.protocol.messages import control
 from headrace.protocol.messages.code import FactoryChunk, FetchModules, GetModules
-from headrace.protocol.messages.job import WorkerSpec
+from headrace.protocol.messages.job import REQUIRED_LOCATIONS_NAME, WorkerSpec
 from headrace.protocol.messages.peer import PeerMessage
 from headrace.protocol.messages.profile import ReportProfile, StartProfile
 from headrace.protocol.messages.requests import AwaitUpgrade, LeaseNotice, Term
@@ -40,7 +41,10 @@ from headrace.storage.uri import redact_text
 from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.environments.manager import EnvironmentManager, InstallationError
-from headrace.worker.environments.required_modules import omit_required_modules
+from headrace.worker.environments.required_modules import (
+    find_required_modules,
+    omit_required_modules,
+)
 from headrace.worker.observation.exemptions import list_exempt_paths
 from headrace.worker.observation.survey import answer_survey
 from headrace.worker.runtime.idle_clock import IdleClock
@@ -427,9 +431,12 @@ class _WorkerServer:
 def _extract_modules(run: control.StartRun, job_paths: list[str], directory: Path) -> None:
     directory.parent.mkdir(mode=0o700)
     directory.mkdir()
+    locations = {}
+    if run.requirements:
+        source_paths = {path for stage in run.stages for path in stage.source_paths}
+        locations = find_required_modules(run.requirements.text, job_paths, source_paths)
+        text = b"\0".join(map(os.fsencode, locations.values()))
+        (directory / REQUIRED_LOCATIONS_NAME).write_bytes(text)
     if run.module_archive:
         with zipfile.ZipFile(io.BytesIO(run.module_archive)) as zip_file:
-            paths = zip_file.namelist()
-            if run.requirements:
-                paths = omit_required_modules(paths, run.requirements.text, job_paths)
-            zip_file.extractall(directory, paths)
+            zip_file.extractall(directory, omit_required_modules(zip_file.namelist(), locations))
