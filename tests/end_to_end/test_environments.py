@@ -15,7 +15,10 @@ import psutil
 import pytest
 
 import headrace as hr
-from headrace.worker.environments.required_modules import omit_required_modules
+from headrace.worker.environments.required_modules import (
+    find_required_modules,
+    omit_required_modules,
+)
 from tests.support.commands import run_headrace
 from tests.support.node_processes import TIMEOUT_S, NodeProcesses, wait_until
 from tests.support.wheels import build_wheel
@@ -321,8 +324,8 @@ def test_archive_omits_the_required_modules_that_the_worker_has(tmp_path, monkey
     kept_paths = ["namespace/mine.py", "optional_library.py"]
     paths = [*kept_paths, "namespace/theirs.py", "helper_library.py", "sample_library/new.py"]
 
-    assert omit_required_modules(paths, "--no-index\nSample.Library==1", []) == kept_paths
-    assert omit_required_modules(paths, "sample-library[more]", []) == kept_paths[:1]
+    for text, count in (("--no-index\nSample.Library==1", 2), ("sample-library[more]", 1)):
+        assert omit_required_modules(paths, find_required_modules(text, [])) == kept_paths[:count]
 
 
 def test_files_that_a_cleaner_has_deleted_are_installed_again(submit_job, tmp_path):
@@ -334,7 +337,6 @@ def test_files_that_a_cleaner_has_deleted_are_installed_again(submit_job, tmp_pa
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a local package")
 def test_requirement_with_native_code_precedes_a_checkout(tmp_path):
     wheel_path = build_wheel(tmp_path, "sample_library", "2", files={"sample_library/a.so": ""})
     (tmp_path / "requirements.txt").write_text(str(wheel_path))
@@ -349,3 +351,36 @@ def test_requirement_with_native_code_precedes_a_checkout(tmp_path):
     run_headrace(tmp_path, *arguments, "--memory=512MiB", "--cpus=1")
 
     assert polars.read_delta(str(tmp_path / "table"))["value"].to_list() == ["2"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_beside_script", [False, True])
+def test_editable_requirement_precedes_another_checkout(tmp_path, is_beside_script):
+    (script_directory := tmp_path / "script").mkdir()
+    project = script_directory if is_beside_script else tmp_path / "project"
+    source_directory = script_directory if is_beside_script else project / "src"
+    files = {"sample_library.pth": str(source_directory)}
+    wheel_path = build_wheel(project, "sample_library", "1", files=files, has_module=False)
+    backend = BUILD_BACKEND.format(code="pass", wheel_path=str(wheel_path))
+    (project / "backend.py").write_text(f"{backend}build_editable = build_wheel")
+    (project / "pyproject.toml").write_text(BUILD_SYSTEM)
+    source_directory.mkdir(exist_ok=True)
+    for directory, name in ((source_directory, "project"), (script_directory, "checkout")):
+        (directory / "sample_library.py").write_text(f"VERSION = '1'\ndef f(): return {name!r}")
+    (script_directory / "requirements.txt").write_text(f"-e {project}")
+    (script_directory / "pipeline.py").write_text(
+        "import headrace as hr, sample_library\n"
+        "sample_library.VERSION = '2'\n"
+        "def describe(row):\n"
+        "    return {'value': f'{sample_library.f()} {sample_library.VERSION}'}\n"
+        "pipeline = hr.from_items([1]).map(describe).write_delta('table')\n"
+    )
+
+    with NodeProcesses(tmp_path) as nodes:
+        nodes.start_coordinator()
+        nodes.start_worker(PYTHONSAFEPATH="1")
+        arguments = ("run", "pipeline.py", "--requirements=requirements.txt")
+        run_headrace(script_directory, *arguments, **nodes.environment)
+
+    values = polars.read_delta(str(script_directory / "table"))["value"].to_list()
+    assert values == ["checkout 2" if is_beside_script else "project 1"]
