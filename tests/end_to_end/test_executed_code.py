@@ -45,6 +45,8 @@ def register(cls):
     return cls
 """
 CREATE = 'importlib.import_module("builtins").registry["Net"]()'
+SUBCLASS_NET = "class Base: pass" + NET.replace("class Net:", "class Net(Base):")
+LOAD_MODULE = "import pydoc, sys\nfrom studio.net import Base"
 
 
 def build_package(model, net=NET, imports=""):
@@ -84,6 +86,16 @@ PROJECTS = {
         True,
     ),
     "registration_call": (build_package(CREATE, "", f"{REGISTER}{NET}\nregister(Net)"), "", True),
+    # The module is loaded already, so its lookup raises no audit event.
+    **{
+        name: (build_package(model, SUBCLASS_NET, LOAD_MODULE), "", name == "subclasses")
+        for name, model in {
+            "subclasses": "Base.__subclasses__()[0]()",
+            "loaded_import_function": '__import__(open("config").read()).net.Net()',
+            "locate": 'pydoc.locate(open("config").read() + ".Net")()',
+            "module_table": 'sys.modules[open("config").read()].Net()',
+        }.items()
+    },
     "run_path": (
         build_package('runpy.run_path(os.path.dirname(__file__) + "/net.py")["Net"]()'),
         "",

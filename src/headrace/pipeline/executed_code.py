@@ -1,7 +1,8 @@
 """Digests, in an executor, of the local code that a stage reaches without naming it.
 
-That is a class in a pickle, a module that is imported by a string, and what a module hands to a
-registry. Each digest covers the syntax of a definition and of all local code that it mentions.
+That is a class in a pickle, a module that is imported by a string, what a module hands to a
+registry, and what reflection can find. Each digest covers the syntax of a definition and of all
+local code that it mentions.
 """
 
 import ast
@@ -11,13 +12,13 @@ import hashlib
 import sys
 import warnings
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from importlib.util import resolve_name
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from headrace.executor.process.code_references import Reference, set_digester
+from headrace.executor.process.code_references import Reference, observe_import_calls, set_digester
 from headrace.executor.process.observation import (
     get_module_variable,
     is_exempt_module,
@@ -33,11 +34,18 @@ _DIGEST_LENGTH = 32
 
 # By name: the client's digests of the script's classes to which only a pickle can refer.
 _script_digests: dict[str, str] = {}
+# The `Capture.reflection_names` of this executor's stages.
+_reflection_names: set[str] = set()
 
 
-def enable_code_digests(value: Any, script_digests: dict[str, str]) -> Any:
+def enable_code_digests(
+    value: Any, script_digests: dict[str, str], reflection_names: Collection[str] = ()
+) -> Any:
     """Return `value`. The pickle of a stage calls this."""
     _script_digests.update(script_digests)
+    _reflection_names.update(reflection_names)
+    if "__import__" in reflection_names:
+        observe_import_calls()
     set_digester(_compute_digests)
     return value
 
@@ -202,7 +210,14 @@ def _list_registered_names(module_name: str) -> list[Reference]:
     for statement in effects:
         if any(isinstance(node, ast.Lambda) for node in ast.walk(statement)):
             names.update(_list_paths(statement))
+    names.update(node.name for node in index.definitions if _is_found_by_reflection(node))
     return [(module_name, name) for name in names]
+
+
+def _is_found_by_reflection(node: _Definition) -> bool:
+    """Neither lookup raises an audit event, so each definition that it can give counts."""
+    is_subclass = isinstance(node, ast.ClassDef) and bool(node.bases)
+    return "modules" in _reflection_names or (is_subclass and "__subclasses__" in _reflection_names)
 
 
 def _get_root_name(callee: ast.expr) -> str:

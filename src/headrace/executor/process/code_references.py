@@ -1,5 +1,6 @@
 """Finds the code that a stage reaches by a name in its data, which no fingerprint can follow."""
 
+import builtins
 import functools
 import importlib.util
 import opcode
@@ -17,6 +18,7 @@ CodeDigester = Callable[[Iterable[Reference], Iterable[str]], dict[str, str]]
 # These load the stages and the rows, which the fingerprint covers.
 _ENGINE_PACKAGES = ("headrace", "cloudpickle")
 
+_import_function = builtins.__import__
 _digester: CodeDigester | None = None
 _known_references: set[Reference] = set()
 _new_references: list[Reference] = []
@@ -57,6 +59,8 @@ def observe_references() -> None:
             module_name, name = map(str, arguments)
             pickled_module_names.update(accumulate(module_name.split("."), "{}.{}".format))
             _add_reference((module_name, name.partition(".")[0]), sys._getframe().f_back)
+        elif event == "import" and arguments[0] == "pydoc":  # Its `locate` calls this function.
+            vars(import_module("pydoc"))["__import__"] = _import_and_record
         elif event == "import" and arguments[0] not in pickled_module_names:
             frame = sys._getframe().f_back
             while frame and frame.f_code.co_filename.startswith("<frozen importlib"):
@@ -66,6 +70,21 @@ def observe_references() -> None:
 
     importlib.import_module = import_and_record
     sys.addaudithook(observe_event)
+
+
+def observe_import_calls() -> None:
+    """Record `__import__` also for a loaded module, which raises no audit event.
+
+    Each import statement then has another frame, so only a stage that names the function gets this.
+    """
+    vars(builtins)["__import__"] = _import_and_record
+
+
+def _import_and_record(name: str, *args: Any, **options: Any) -> ModuleType:
+    module = _import_function(name, *args, **options)
+    if (frame := sys._getframe().f_back) and _is_calling_import(frame):
+        _add_reference((name, ""), frame)
+    return module
 
 
 def _add_reference(reference: Reference, frame: FrameType | None) -> None:

@@ -137,7 +137,7 @@ class CodePackager:
             if not str(getattr(getattr(factory, "fn", None), "__module__", "")).startswith(
                 "headrace."
             ):
-                root = _DeferredCall(enable_code_digests, (root, digests))
+                root = _DeferredCall(enable_code_digests, (root, digests, capture.reflection_names))
             data = self._pickle_program(root, capture, script)
         options = get_engine_options(getattr(factory, "fn", None)) or {}
         columns = {value for name, value in options.items() if name.endswith("_column")}

@@ -1,5 +1,6 @@
 """Collecting the variables of local modules that a stage can read. See journal/module-state.md."""
 
+import ast
 import inspect
 import os
 import pickle
@@ -38,7 +39,11 @@ from headrace.pipeline.analysis.modifications import (
     list_modifications,
 )
 from headrace.pipeline.analysis.object_state import describe_class, is_bound_to_name
-from headrace.pipeline.analysis.source_file import read_imported_files, read_source_file
+from headrace.pipeline.analysis.source_file import (
+    find_definition,
+    read_imported_files,
+    read_source_file,
+)
 from headrace.pipeline.module_state import (
     MISSING,
     StateHasher,
@@ -81,6 +86,8 @@ class Capture:
         modules: The local modules that an executor imports. A nested function of any other module
             carries a copy of its globals, as a function of the script does.
         names: The global names, attribute names and string constants in that code.
+        reflection_names: "__import__" and "__subclasses__" if that code has them, and "modules" if
+            it looks up a computed name in `sys.modules`.
         variables: Each follows those that its value refers to.
     """
 
@@ -92,6 +99,7 @@ class Capture:
         self._pending: deque[Any] = deque()
         self._codes: set[CodeType] = set()
         self.names: set[str] = set()
+        self.reflection_names: set[str] = set()
         # The functions that the stage may call although none of its code has their name.
         self._entry_names = {"__init__", "__call__"}
         # The globals that code reads, as the id of their namespace and their name.
@@ -201,6 +209,11 @@ class Capture:
                 self._add_module(module, is_passed_on=True)
         self._codes.add(code)
         self.names |= names
+        self.reflection_names |= names & {"__import__", "__subclasses__"}
+        if "modules" in names and any(
+            map(_looks_up_module, filter(None, [find_definition(code), *(s.tree for s in files)]))
+        ):
+            self.reflection_names.add("modules")
 
     def _add_module(self, module: ModuleType, is_passed_on: bool) -> None:
         if self._is_passed_on.get(module) not in (True, is_passed_on):
@@ -371,3 +384,16 @@ def _is_assigned_by_caller(location: Location) -> bool:
         if not is_library_module(frame.f_globals.get("__name__"))
         for name, attribute in list_assignments(frame.f_code)
     )
+
+
+def _looks_up_module(root: ast.AST) -> bool:
+    """Return whether `root` reads `sys.modules` with a key that the fingerprint cannot follow."""
+    for node in ast.walk(root):
+        match node:
+            case ast.Subscript(table, key, ast.Load()) | ast.Call(
+                ast.Attribute(table, "get"), [key, *_]
+            ):
+                is_known = isinstance(key, ast.Constant) or ast.unparse(key) == "__name__"
+                if not is_known and ast.unparse(table) == "sys.modules":
+                    return True
+    return False

@@ -1,0 +1,25 @@
+# An edit passed for a class that reflection finds
+
+**Found by** an independent test of [the rules for code](unnamed-code.md).
+
+**Symptom.** A constructor picked its model by `Base.__subclasses__()`, or from a loaded module by `__import__`, `pydoc.locate` or `sys.modules[name]`. After an edit of 1%, one table held both models.
+
+**Cause.** None of these raises an audit event, and no code names the class.
+
+| Lookup | Fix |
+|---|---|
+| `__import__` | If the stage's code has that name, the executor wraps the function, and records the module as for `import_module` |
+| `pydoc.locate` | The module `pydoc` gets that wrapper as a global variable, so it also covers a library's call |
+| `__subclasses__` | If the stage's code has that name, each class with a base in a loaded local module is recorded, as those of a registry are |
+| `sys.modules` with a computed key | The same for each definition |
+
+These are observations, so a table without them adopts them.
+
+**Rejected.** Wrapping `__import__` in every executor: each import statement gets a frame, so all import errors would have one location, by which failures are told apart.
+Recording the class of each live object after the construction sees any lookup, but would apply the coarser digest of the syntax to every ordinary program, and misses a class that a call finds.
+
+**Cost.** Such a stage refuses an edit of a subclass that it does not use, until `on_change="replay"`.
+
+**Not solved.** A library that calls `__subclasses__` or `__import__` by itself. Its frames make no event either. Counting each local subclass of a library's class would refuse an edit of every unused `nn.Module`.
+
+**Tests.** `test_edit_of_code_that_only_data_names_is_refused` in `tests/end_to_end/test_executed_code.py`.
