@@ -30,8 +30,15 @@ Filtering `stat` in the gate would see native tests too, but would suspend each 
 
 **Cost.** An edited sidecar with a computed name, such as a hash, is refused until it is in `volatile_files`. Up to 1,024 such files per stage get a vote.
 
-**Not solved.** A download that a call deletes after loading it makes the same system calls as a temporary file. Without the gate, native opens are invisible.
-A stage that has read 1,024 files with computed names records a further one only if two inputs open it on one worker.
+**A full record.** After 1,024 files with computed names, a model that one call loaded was not recorded. A file whose path is in the stage's code or values, or in the Hugging Face cache, now takes an entry of the shared files then.
+
+**Not solved.** Without the gate, native opens are invisible. For each other case, two programs make the same system calls and need different answers.
+
+| Must be refused after a change | Must be accepted | Why no cheap rule separates them |
+|---|---|---|
+| The 1,025th file with a computed path is opened once, and its content serves later inputs | It serves only its own input, as do 40 million others | Only an executor per input shows the difference, and no bounded record holds all files |
+| A call downloads weights to a temporary file, loads them and deletes the file | It does so with its input's URL, or with a token | Equal content in two executors is no proof, since two first inputs may be copies of one clip. A download into memory has no file at all, so replay is the check for both |
+| `max(glob("weights*"))` opens a new file after a listing | `glob(f"{video}*")` opens a new video's annotations, which its clips share | Binding the listing, or each new shared file, refuses every week's new inputs of the second program |
 
 Weights that a call picks by a changing path look like a model per language. Refusing a new file of a replayed input would miss every loader that caches, because a new input usually opens the file first.
 

@@ -15,8 +15,11 @@
 
 **Cost.** If only one input of a job looks for a missing file, as a cached loader in a single executor does, a later job may find that file. A registry that a module creates, and that a library finds by itself, is not followed.
 
-**Not solved.** A file that a call builds after any connection or subprocess makes the system calls of a download, and so does a session token. Undoing that rule would let downloaded weights change unnoticed, so the refusal stays, and names `volatile_files`.
-A positive test for a file opens nothing, and an open for each would make every tested file binding. `__subclasses__`, and `__import__` of a loaded module, raise no audit event. No fix was tried for these two.
-`"keep"` without work runs no constructor. Dropping the recorded files instead would let the next job accept any weights. Omitting the unused code of a module that a function imports would change stored fingerprints.
+**A subprocess is no download.** A file that a call built after any subprocess, such as a compiled engine, had to be equal on all workers. The gate sees each `connect` of an executor's descendants,
+so a subprocess now counts only after one, of any address family. Without the gate it always counts. Tests: `test_file_that_a_subprocess_builds_without_a_connection_may_differ` and `test_download_of_a_subprocess_is_compared`.
+
+**Not solved.** A file that a call builds after any connection makes the system calls of a download, and so does a session token. Undoing that rule would let downloaded weights change unnoticed, so the refusal stays, and names `volatile_files`.
+A positive test for a file opens nothing, and an open for each would make every tested file binding. [Reflection](reflection.md) and [`"keep"` without work](keep-without-work.md) were fixed later.
+Omitting the unused code of a module that a function imports would change stored fingerprints.
 
 **Tests.** `tests/end_to_end/test_executed_code.py`, `test_binding_files.py`, `tests/coordinator/test_agreement.py`, and `tests/known_issues/test_change_detection.py`.

@@ -9,6 +9,7 @@ import os
 import shutil
 import sqlite3
 import subprocess
+import sys
 import time
 import urllib.request
 from contextlib import closing
@@ -493,3 +494,32 @@ def test_file_that_a_call_builds_may_be_built_again_after_a_job_has_found_it(run
     weights_path.unlink()
 
     assert run_job(score_row, range(9)).committed_count == 3
+
+
+def test_file_that_a_subprocess_builds_without_a_connection_may_differ(gated_cluster, tmp_path):
+    def score_row(row):
+        if not path.exists():
+            subprocess.run(["cp", "/proc/sys/kernel/random/uuid", path], check=True)
+        return {"weight": len(path.read_text())}
+
+    path, run_job = tmp_path / "engine", build_runner(gated_cluster, tmp_path / "table")
+    for count in (5, 10):
+        assert run_job(score_row, range(count)).committed_count == 5
+        path.unlink()
+
+
+def test_download_of_a_subprocess_is_compared(run_job, weights_path):
+    def score_row(row):
+        if not weights_path.exists():
+            subprocess.run([sys.executable, "-I", "-c", code, url, weights_path], check=True)
+        return {"weight": weights_path.read_text()}
+
+    code = "import sys, urllib.request; urllib.request.urlretrieve(*sys.argv[1:])"
+    versions = [b"1"]
+    with closing(LoopbackServer(lambda request: request.send_body(versions[-1]))) as server:
+        url = f"{server.endpoint}/weights"
+        run_job(score_row, range(5))
+        weights_path.unlink()
+        versions.append(b"1.01")
+
+        assert_refusal(run_job, score_row, weights_path)

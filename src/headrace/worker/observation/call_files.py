@@ -115,6 +115,11 @@ class CallFiles:
         if observation.readers and not observation.is_unnamed:
             self._add_first_file(observation)
         can_record = self._run.can_record(observation)
+        # The program has chosen such a file, so a full record of computed names cannot hide it.
+        is_chosen = observation.is_unnamed and (file.is_in_code or is_snapshot(file.name))
+        if is_chosen and not can_record:
+            observation = replace(observation, readers=frozenset())
+            can_record = self._run.can_record(observation)
         # Another attempt may find no room in the table for a file that this one records.
         if self._run.has_parts and not (can_record and observation.is_unnamed):
             await self._report_sidecar(file, observation, inputs)

@@ -65,6 +65,8 @@ class ExecutorObserver:
         module_directory: str,
     ) -> None:
         self.is_constructed = self.uses_network = False
+        # The gate reports each `connect` of the executor and its descendants, of any family.
+        self.may_have_connected = not run_observer.is_gated
         self._run = run_observer
         self._files = run_observer.files
         self._stages = dict(enumerate(stages, first_index))
@@ -145,7 +147,8 @@ class ExecutorObserver:
         name = name if call.directory == self._directory else normal_path
         is_partly_volatile = is_volatile(normal_path, self._stages[index].partly_volatile_files)
         volatile_path = normal_path if is_partly_volatile else ""
-        return OpenedFile(index, path, normal_path, name, call.flags, volatile_path)
+        is_in_code = self._exemptions[index].is_named(normal_path)
+        return OpenedFile(index, path, normal_path, name, call.flags, volatile_path, is_in_code)
 
     async def check_file(self, file: OpenedFile, inputs: list[RunningInput]) -> bool:
         """Return True once the open may proceed, or False if the executor must be replaced."""

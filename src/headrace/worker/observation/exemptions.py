@@ -119,11 +119,14 @@ class Exemptions:
         self._verdicts = dict.fromkeys([*_USER_PATHS, *self._named_paths], False)
         self._verdicts.update(dict.fromkeys(exempt_paths, True))
 
+    def is_named(self, path: str) -> bool:
+        return path in self._named_paths
+
     def is_exempt(self, path: str) -> bool:
         """`path` must be absolute and normalized."""
         if path.startswith(_VIRTUAL_PREFIXES):
             return True
-        if path in self._named_paths:
+        if self.is_named(path):
             return False
         is_searched = path.endswith(".so") and os.path.dirname(path) in self._library_paths
         if is_searched or _EXEMPT_PATTERN.search(path):

@@ -21,6 +21,8 @@ class OpenedFile(NamedTuple):
     flags: int
     # Its `Observation.volatile_path`.
     volatile_path: str = ""
+    # The stage's code or one of its values has this path.
+    is_in_code: bool = False
 
     @property
     def is_read(self) -> bool:

@@ -56,6 +56,7 @@ class ObservationHost:
         """Return whether `notification` is an open that needs a check. That then resumes it."""
         try:
             if notification.syscall is Syscall.CONNECT and not self._observer.uses_network:
+                self._observer.may_have_connected = True
                 self._observer.uses_network = is_network_connection(notification)
             if notification.syscall not in PATH_SYSCALLS or not self._observer.observes_files:
                 return False
@@ -92,7 +93,7 @@ class ObservationHost:
 
     def _forward_message(self, message: ExecutorMessage) -> None:
         if type(message) is EmitBlock and self._observer.needs_output_check:
-            self._observer.uses_network |= self._status.read_status().uses_network
+            self._read_network_use()
             list_inputs = partial(self._list_inputs, NO_ATTEMPT)
             self._barrier_count += 1
             check = self._observer.check_output(self._pid, message.segments, list_inputs)
@@ -104,6 +105,11 @@ class ObservationHost:
         self._deliver_message(message)
         self._remove_barrier()
 
+    def _read_network_use(self) -> None:
+        """The executor counts each subprocess, whose connections only the gate can see."""
+        if self._observer.may_have_connected:
+            self._observer.uses_network |= self._status.read_status().uses_network
+
     def _select_file(self, message: FileOpened, *, is_passed: bool = False) -> OpenedFile | None:
         call = OpenCall(message.directory, message.name, message.flags)
         return self._observer.select_file(
@@ -111,14 +117,14 @@ class ObservationHost:
         )
 
     def _check_file(self, file: OpenedFile, attempt_id: int) -> Coroutine[Any, Any, bool]:
-        self._observer.uses_network |= self._status.read_status().uses_network
+        self._read_network_use()
         inputs = self._list_inputs(attempt_id) if self._observer.is_constructed else []
         return self._observer.check_file(file, inputs)
 
     async def _check_construction(self, earlier_checks: set[asyncio.Task[bool]]) -> bool:
         if earlier_checks:
             await asyncio.wait(earlier_checks)
-        self._observer.uses_network |= self._status.read_status().uses_network
+        self._read_network_use()
         return await self._observer.check_construction()
 
     def _add_barrier(self, check: Coroutine[Any, Any, bool]) -> None:
