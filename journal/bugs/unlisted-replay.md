@@ -16,7 +16,10 @@ Opening each object as a file buffered chunked HTTP bodies whole, 1.9 GiB in an 
 
 **Cost.** At the end of a job, a child process of the coordinator reads the start of up to 16 inputs, for at most 10 s.
 
-**Limit.** An input of a job that did not finish has no digest. A stage that looks inputs up in a weekly file, and returns a default for the others,
+**A cancelled job** had stored no digests, so its changed inputs refused the next job. Each sample now has those of its local files, which threads read.
+A remote object would need a process and up to 10 s before a job's first commit, also during a drain, and its requests would add to the workers' `max_concurrency`.
+
+**Limit.** A remote input of a job that did not finish has no digest. A stage that looks inputs up in a weekly file, and returns a default for the others,
 is still refused: it reads a changed file and returns other values, exactly as new weights do.
 
 **Test.** `tests/end_to_end/test_replay.py`, from `test_unlisted_input_is_replayed_unless_its_object_has_changed` on.

@@ -53,6 +53,14 @@ class ObservationRecord:
         ]
         self._volatile_files: dict[ObservationKey, Observation] = {}
 
+    @property
+    def has_binding_change(self) -> bool:
+        """Whether the workers have accepted a value that a job without "keep" would refuse."""
+        return any(
+            self.has_other_value(item) and self.recorded[key].is_binding_for(item)
+            for key, item in self.accepted.items()
+        )
+
     def remove_volatile_files(self, observation: Observation) -> Observation:
         """The workers observe a file of a shared stage unless it is volatile for all tables."""
         return _remove_files(observation, self.stages[observation.stage_index].volatile_files)

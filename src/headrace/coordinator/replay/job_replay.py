@@ -28,6 +28,10 @@ _NO_SAMPLE = (
     "no committed input could be run again, so only the fingerprint has shown that this pipeline "
     "wrote the table"
 )
+_NO_FILES = (
+    "no committed input could be run again, so the table keeps its record of the stages' files. If "
+    'one has changed, pass "keep" to a job with new inputs'
+)
 _UNPROVEN_CHANGE = (
     'on_change="replay" cannot accept the changed pipeline, because {}. Use a manifest that lists '
     'committed inputs whose sources exist. Otherwise pass on_change="reprocess" (--on-change '
@@ -62,11 +66,20 @@ def needs_replay(
         return True
     # If no input of the table's outputs is known, the replay only reports that.
     has_outputs = snapshot.outputs or has_stored_inputs or (has_rows and not snapshot.changed_count)
-    if on_change == "keep" or snapshot.committed_count or not has_outputs:
+    if snapshot.committed_count or not has_outputs:
         return False
+    if on_change == "keep":  # Without an output, only a replay shows the files that it adopts.
+        has_files = any(
+            item.files or item.kind in ("file", "code") for item in snapshot.observations
+        )
+        return has_files and not _has_work(spec, snapshot)
     # The first output upgrades a fingerprint too, so a job for other tables need not.
     if on_change == "reprocess" or (snapshot.has_outdated_fingerprint and len(spec.tables) == 1):
         return True
+    return _has_work(spec, snapshot)
+
+
+def _has_work(spec: JobSpec, snapshot: RunSnapshot) -> bool:
     return bool(spec.watch_s or snapshot.scan_tasks or TableProgress(spec, snapshot).remaining)
 
 
@@ -105,6 +118,8 @@ class JobReplay:
         self._is_adopting = snapshot.has_outdated_fingerprint and not (
             input_count or snapshot.scan_tasks or job.get_spec().watch_s
         )
+        # The sample runs only so that the stages open their files. Its rows may differ.
+        self._is_keeping = context.record.on_change == "keep"
         # The differences of the `ApplyVerdict` that was issued, if one was.
         self._differences: tuple[str, ...] | None = None
 
@@ -149,7 +164,9 @@ class JobReplay:
     def reject_pipeline(self, verdict: Verdict) -> None:
         """Apply the table's `on_change` to the differences of `verdict`."""
         is_required = self._is_strict or self._context.record.on_change == "reprocess"
-        if self._is_adopting and not is_required:  # The job commits no row, so it need not fail.
+        if self._is_keeping:
+            self._adopt_files()
+        elif self._is_adopting and not is_required:  # The job commits no row, so it need not fail.
             cause = verdict.failure.format_error() if verdict.failure else verdict.differences[0]
             self._finish_with_notice(redact_and_truncate(_NOT_ADOPTED.format(cause)))
         elif failure := verdict.failure:
@@ -163,15 +180,21 @@ class JobReplay:
 
     def finish_verdict(self) -> None:
         if not self._differences:
-            text = (
-                "accepted the changed pipeline" if self._is_strict else "upgraded the fingerprint"
-            )
+            text = "recorded the changed files" if self._is_keeping else "upgraded the fingerprint"
+            text = "accepted the changed pipeline" if self._is_strict else text
             self._record_event(f"{text} by replay")
             self.is_running = False
             return
         text = f"processing all inputs again, because {self._differences[0]}"
         self._record_event(text)
         self.has_invalidated_table = True
+
+    def _adopt_files(self) -> None:
+        """A new revision has no rows to replay, so only a changed file starts one."""
+        if self._context.record.has_binding_change:
+            self._apply_verdict(())
+        else:
+            self.is_running = False
 
     def _apply_verdict(self, differences: tuple[str, ...]) -> None:
         self._differences = differences
@@ -208,7 +231,9 @@ class JobReplay:
             self._trials.add_trial(trial)
 
     def _handle_verdict(self, verdict: Verdict) -> None:
-        if verdict.kind == "equal" and (self._is_strict or self._is_adopting):
+        if self._is_keeping and verdict.kind != "lost":
+            self._adopt_files()
+        elif verdict.kind == "equal" and (self._is_strict or self._is_adopting):
             self._apply_verdict(())
         elif verdict.kind == "equal":
             self.is_running = False
@@ -228,7 +253,10 @@ class JobReplay:
             self._loss_count, self._output_count = 0, output_count
         # A worker that leaves for another job says nothing about these inputs.
         self._loss_count += not any(map(self._job.history.has_moved, route.values()))
-        self.fault = _LOST_SAMPLE if self._loss_count >= _MAX_LOSS_COUNT else ""
+        if self._loss_count >= _MAX_LOSS_COUNT and self._is_keeping:
+            self._adopt_files()
+        else:
+            self.fault = _LOST_SAMPLE if self._loss_count >= _MAX_LOSS_COUNT else ""
 
     def _skip_comparison(self, failure: Failure | None) -> None:
         if self._is_strict:
@@ -236,7 +264,7 @@ class JobReplay:
             reason = f"{cause} for a committed input" if cause else "no committed input can run"
             self.fault = _UNPROVEN_CHANGE.format(reason)
             return
-        self._finish_with_notice(_NO_SAMPLE)
+        self._finish_with_notice(_NO_FILES if self._is_keeping else _NO_SAMPLE)
 
     def _finish_with_notice(self, notice: str) -> None:
         self.is_running, self.notice = False, notice

@@ -81,6 +81,8 @@ class ReplayInputs:
         # Some inputs with rows that this run has committed.
         self._positions_with_rows = BitMap()
         self._has_saved = False
+        # "keep" has declared its differences harmless, which "reprocess" takes back.
+        self._includes_kept = spec.tables[0].on_change == "reprocess"
         self._outputs = OutputCache(store)
         # By position and files: recent outputs whose files were compacted and deleted.
         self._relocated: dict[tuple[int, OutputFiles], Output] = {}
@@ -103,6 +105,8 @@ class ReplayInputs:
 
     def select_sample(self, outputs: BitMap) -> tuple[list[int], dict[int, int]]:
         """Return the committed inputs that the job should replay, and their nonzero row counts."""
+        if self._spec.tables[0].on_change == "keep":  # Without work, it only observes files.
+            self._includes_kept = not self._committer.job_totals.committed_count
         positions = self._select_positions(outputs)
         assert self._sample is not None
         stored = self._sample.stored_outputs
@@ -270,11 +274,11 @@ class ReplayInputs:
             )
             for record, version in zip(records, versions, strict=True)
         ]
-        # The last commit waits for this, and only workers may be able to reach the inputs. An input
-        # without a digest stays in the sample.
-        digests = (
-            self._read_digests(filter(None, inputs), retries_refusal=False) if is_final else {}
-        )
+        # The commit waits for this, and only workers may be able to reach the inputs. An input
+        # without a digest stays in the sample. While workers fetch, a request for a remote object
+        # could also exceed `max_concurrency`.
+        readable = (item for item in inputs if item and (is_final or item.uri.startswith("/")))
+        digests = self._read_digests(readable, retries_refusal=False)
         stored = [replace(item, object_digest=digests.get(item.uri, "")) for item in inputs if item]
         return [*stored, *self._unlisted_inputs.values()][:MAX_STORED_INPUT_COUNT]
 
@@ -356,10 +360,8 @@ class ReplayInputs:
     def _select_outputs(
         self, input_ids: dict[int, str], preferred_positions: BitMap | None = None
     ) -> ReplaySample:
-        # "keep" has declared its differences harmless, which "reprocess" takes back.
-        includes_kept = self._spec.tables[0].on_change == "reprocess"
         return self._committer.select_sample(
-            input_ids, includes_kept=includes_kept, preferred_positions=preferred_positions
+            input_ids, includes_kept=self._includes_kept, preferred_positions=preferred_positions
         )
 
     def _remove_listed_inputs(self, inputs: list[StoredInput]) -> list[StoredInput]:
