@@ -1,11 +1,13 @@
 """A table stores its replay sample also if its last outputs are not the job's last commit."""
 
 import time
+from contextlib import closing
 
 import deltalake
 import pytest
 
 import headrace as hr
+from tests.support.http_server import LoopbackServer
 from tests.support.node_processes import wait_until
 from tests.support.service_value import ServiceValue
 
@@ -123,9 +125,6 @@ def test_cancelled_job_whose_first_output_has_no_rows_stores_an_input_with_rows(
     assert jobs.read_labels() == ["old"]
 
 
-@pytest.mark.xfail(
-    raises=hr.JobFailedError, strict=True, reason="only a final commit stores object digests"
-)
 def test_changed_input_of_a_cancelled_job_is_not_replayed(jobs):
     job = jobs.client.submit(jobs.write_labels(jobs.read_files("first", "blocked")))
     jobs.wait_for_outputs(job, 1)
@@ -135,6 +134,26 @@ def test_changed_input_of_a_cancelled_job_is_not_replayed(jobs):
     (jobs.directory / "first").write_text("other")
 
     assert jobs.run_alone("second").committed_count == 1
+
+
+@pytest.mark.xfail(
+    raises=hr.JobFailedError, strict=True, reason="only a final commit reads remote objects"
+)
+def test_changed_remote_input_of_a_cancelled_job_is_not_replayed(jobs):
+    def submit_job(*names):
+        files = hr.from_items([{"uri": f"{server.endpoint}/{name}"} for name in names]).fetch()
+        return jobs.client.submit(jobs.write_labels(files))
+
+    bodies = {"/first": b"first", "/blocked": b"blocked", "/second": b"second"}
+    with closing(LoopbackServer(lambda request: request.send_body(bodies[request.path]))) as server:
+        job = submit_job("first", "blocked")
+        jobs.wait_for_outputs(job, 1)
+        job.cancel()
+        wait_until(lambda: job.get_status().has_ended)
+
+        bodies["/first"] = b"other"
+
+        assert submit_job("second").wait(TIMEOUT_S).committed_count == 1
 
 
 def test_job_without_rows_keeps_an_earlier_input_with_rows_in_the_sample(jobs):

@@ -70,11 +70,23 @@ def test_flag_file_that_is_only_tested_is_compared(run_job, tmp_path):
     assert_refusal(run_job, score_row, path)
 
 
-@pytest.mark.xfail(strict=True, reason="it raises no audit event")
 def test_class_that_is_found_by_reflection_is_compared(tmp_path):
     constructor = "self.model = find_subclass('Net')()"
     script = PIPELINE.format(imports="from net import find_subclass", constructor=constructor)
     (tmp_path / "pipeline.py").write_text(script)
+    (tmp_path / "net.py").write_text(NET)
+    run_script(tmp_path, 2)
+    (tmp_path / "net.py").write_text(NET.replace("1.00", "1.01"))
+
+    run_script(tmp_path, 3, expected_code=1)
+
+
+@pytest.mark.xfail(strict=True, reason="no code of the job makes the lookup")
+def test_class_that_a_library_finds_by_reflection_is_compared(tmp_path):
+    imports = "import logging.config\nfrom net import Base"
+    resolve = "logging.config.BaseConfigurator({}).resolve"
+    constructor = f"self.base, self.model = Base, {resolve}('net.Net')()"
+    (tmp_path / "pipeline.py").write_text(PIPELINE.format(imports=imports, constructor=constructor))
     (tmp_path / "net.py").write_text(NET)
     run_script(tmp_path, 2)
     (tmp_path / "net.py").write_text(NET.replace("1.00", "1.01"))
@@ -93,7 +105,6 @@ def test_unused_function_of_a_module_that_a_constructor_imports_is_ignored(tmp_p
     run_script(tmp_path, 3)
 
 
-@pytest.mark.xfail(strict=True, reason="no constructor runs")
 def test_keep_adopts_a_new_file_without_new_inputs(cluster, tmp_path):
     class Scorer:
         def __init__(self):

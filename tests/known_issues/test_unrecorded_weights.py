@@ -31,9 +31,15 @@ def weights_path(tmp_path):
     return path
 
 
-@pytest.mark.xfail(strict=False, reason="the record is full, and one executor opens it once")
-def test_model_is_recorded_after_many_files_with_computed_names(run_job, tmp_path, weights_path):
-    load_weight = functools.cache(lambda: weights_path.read_text())
+@pytest.mark.parametrize(
+    "is_path_computed",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, reason="the record is full"))],
+)
+def test_model_is_recorded_after_many_files_with_computed_names(
+    run_job, tmp_path, weights_path, is_path_computed
+):
+    root = tmp_path if is_path_computed else weights_path
+    load_weight = functools.cache(lambda: (root / "weights" if root.is_dir() else root).read_text())
 
     def get_path(input_id):
         return tmp_path / hashlib.sha256(input_id.encode()).hexdigest()
