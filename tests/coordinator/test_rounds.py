@@ -617,3 +617,29 @@ def test_broken_lease_holder_is_compared_with_a_worker_without_the_first_stage(s
 
     assert list_event_times(cluster, "worker_excluded", "broken")
     assert cluster.table.errors == {}
+
+
+@pytest.mark.parametrize("worker_ids", ["ab", "abc"])
+@pytest.mark.parametrize("invalid", [[0, 1], [0, 2], [1, 2], [0, 1, 2, 3]])
+def test_broken_worker_that_has_failed_all_inputs_of_a_small_job_does_not_stop_it(
+    worker_ids, invalid
+):
+    def get_error(worker_id, position, _):
+        return "KeyError" if worker_id == "a" else "ValueError" if position in invalid else None
+
+    cluster, _ = run_job(get_error, worker_ids, cluster=start_cluster(5, worker_ids))
+
+    assert_entries(cluster, invalid)
+
+
+def test_rounds_shrink_until_a_quota_leaves_a_call_for_their_check():
+    call_counts = Counter()
+
+    def get_error(_, position, time_s):
+        call_counts[time_s // 2] += 1
+        return "HTTPError" if call_counts[time_s // 2] > 5 or position % 3 == 2 else None
+
+    cluster, call_count = run_job(get_error, cluster=start_cluster(30, "a"))
+
+    assert_entries(cluster, range(2, 30, 3))
+    assert call_count < 5000

@@ -65,6 +65,8 @@ class StageEvidence:
         self._refusal_counts: Counter[str] = Counter()
         self._input_count = 0
         self._random = Random(0)
+        # The size of a round under refusals, and that of the latest round until its check.
+        self._max_round_count, self._unchecked_round_count = 1, 0
         # How long failures must last to rule out an outage that affects only some inputs, and a
         # heap of the inputs that wait for that, by the start of their first failure.
         self._outage_timeout_s = MIN_OUTAGE_TIMEOUT_S
@@ -235,15 +237,25 @@ class StageEvidence:
         return timeout_s
 
     def select_round(self) -> BitMap:
-        """Return the waiting inputs. Under repeated refusals, half of the rounds are subsets.
+        """Return the waiting inputs, or under repeated refusals a random subset of them.
 
-        A full round could use up each window of a quota before it reaches its last inputs.
+        A full round could use up each window of a quota before it reaches its last inputs, or the
+        check that must pass after it.
         """
         self.last_round = positions = self.waiting.copy()
-        if positions and self.is_throttled:
-            count = round(len(positions) ** min(1, 2 * self._random.random()))
-            self.last_round = BitMap(self._random.sample(positions.to_array(), count))
+        if self.is_throttled and len(positions) > self._max_round_count:
+            self.last_round = BitMap(
+                self._random.sample(positions.to_array(), self._max_round_count)
+            )
+        self._unchecked_round_count = len(self.last_round)
         return self.last_round
+
+    def resize_rounds(self, *, is_stage_up: bool) -> None:
+        """Take a check. The next round is half as large if the latest has had no result."""
+        if count := self._unchecked_round_count:
+            has_result = is_stage_up or not self.last_round <= self.held
+            self._max_round_count = 2 * count if has_result else max(1, count // 2)
+            self._unchecked_round_count = 0
 
     def release_deferred(self, time_s: float, outcome_s: float, *, has_work: bool) -> None:
         """Release the inputs whose next failure decides. Waiting costs nothing with `has_work`.

@@ -138,15 +138,24 @@ class StageRounds:
     @property
     def has_exhausted_probes(self) -> bool:
         """Whether inputs that no canary could be compared with have had every chance."""
-        leases, probed = self._context.leases, BitMap(self._failed_probes)
+        leases = self._context.leases
         return (
-            len(self._failed_probes) >= _PROBE_COUNT
-            and len(probed) >= min(_PROBE_COUNT, len(self.inputs.waiting) + len(self._unchecked))
+            not self._needs_probe
             and self._last_check_s >= self.breaker.open_since_s + self._probe_timeout_s
             and not (self._has_moved or self._search.is_running)
             and not self._context.hosts.can_move_share(self._index)
             and not (leases.leased or leases.exclusive or self._select_sample())
         )
+
+    @property
+    def _needs_probe(self) -> bool:
+        """Among several workers, one that is broken may have failed the valid inputs."""
+        worker_count = len(self._context.hosts.membership.workers_by_stage[self._index])
+        is_cheap = self.last_failure.kind == "error"
+        input_count = _REFUSED_COUNT if worker_count > 1 and is_cheap else _PROBE_COUNT
+        input_count = min(input_count, len(self.inputs.waiting) + len(self._unchecked))
+        probes = self._failed_probes
+        return len(probes) < _PROBE_COUNT or len(set(probes)) < input_count
 
     @property
     def _search(self) -> CanarySearch:
@@ -487,6 +496,7 @@ class StageRounds:
         # If no canary shows the state of the stage, the calls of other rows do.
         state = canary_state or ("closed" if has_new_success and self._is_proven else None)
         self._resolve_failures(check, is_stage_up=state in ("closed", "half_open"))
+        self.inputs.resize_rounds(is_stage_up=state != "open")
         is_refusing = len(self._refused) >= min(len(self.inputs.held), _REFUSED_COUNT)
         if state == "open" or (state is None and is_refusing):
             # A timeout, or a check that finishes after a later one, may be from the last outage.
@@ -693,8 +703,10 @@ class StageRounds:
                 self._failed_probes.clear()
             counts = Counter(self._failed_probes)
             position = min(waiting, key=lambda key: (counts[key], -records[key].unhealthy_count))
-            self._probe = BitMap([position])
-            self._escalation.retry_inputs(self.inputs, self._probe, worker_id, "probe", time_s)
+            self._probe, holder_id = BitMap([position]), worker_id
+            if worker_id in records[position].failed_ids:
+                holder_id = self._select_worker(position) or worker_id
+            self._escalation.retry_inputs(self.inputs, self._probe, holder_id, "probe", time_s)
         self._lease_sample(worker_id)
 
     def _lease_sample(self, worker_id: str) -> None:
