@@ -6,6 +6,7 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.coordinator.scheduling.leases import LeaseTable
+from tests.support.expected_failures import build_xfail_param
 from tests.support.fleet_harness import FleetHarness
 
 INPUT_COUNT = 10_000_000
@@ -66,9 +67,11 @@ def test_five_losses_of_a_third_isolate_no_input(worker_count, selects_oldest):
     assert (fleet.count_events("input_suspected"), fleet.drained_ids) == (0, set())
 
 
-@pytest.mark.xfail(strict=True, reason="a death's many inputs count as one chance of another loss")
-def test_five_losses_of_a_third_of_a_small_fleet_isolate_no_input():
-    fleet = FleetHarness(12, INPUT_COUNT, slot_count=16)
+@pytest.mark.parametrize(
+    "worker_count", [12, 24, build_xfail_param(6, reason="two deaths look like two fatal inputs")]
+)
+def test_five_losses_of_a_third_of_a_small_fleet_isolate_no_input(worker_count):
+    fleet = FleetHarness(worker_count, INPUT_COUNT, slot_count=16)
 
     lose_thirds(fleet, 5)
 
