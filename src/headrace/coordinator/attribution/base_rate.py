@@ -78,18 +78,22 @@ class BaseRate:
 def list_counted_losses(history: LossHistory) -> list[Loss]:
     """Return the first loss, and the later ones that the other deaths of their event leave open.
 
-    If n of the workers, a share p, die in each event, then n * p ** k of their inputs are lost k
-    more times by chance. While that exceeds 1, such a loss is no evidence against an input.
+    If a share p of the workers dies in each event, with n groups of inputs, then n * p ** k groups
+    are lost k more times by chance. While that exceeds 1, such a loss is no evidence.
     """
     losses, probability = history.list_losses(), 1.0
     counted = losses[:1]
     for loss in losses[1:]:
         event, survivor_count = loss.death.event, loss.death.survivor_count
         if event and survivor_count and not loss.is_isolated:
-            own_count = sum(death.event is event for death in history.deaths)
-            other_count = min(event.death_count - own_count, survivor_count)
+            own_deaths = [death for death in history.deaths if death.event is event]
+            other_count = min(event.death_count - len(own_deaths), survivor_count)
+            attempt_count = event.attempt_count - sum(len(item.positions) for item in own_deaths)
+            group_count = other_count
+            if 2 * other_count < survivor_count:  # Each death's inputs are spread over the others.
+                group_count = max(other_count, min(attempt_count, other_count * survivor_count))
             share = min(other_count / survivor_count, _MAX_EVENT_SHARE)
-            if other_count * share * probability > 1:
+            if group_count * share * probability > 1:
                 probability *= share
                 continue
         counted.append(loss)

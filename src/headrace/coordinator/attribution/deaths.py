@@ -98,6 +98,7 @@ class DeathLog:
             self._event = DeathEvent(time_s)
         death.event = self._event
         death.event.death_count += 1
+        death.event.attempt_count += len(death.positions)
         self._base_rate.record_death(time_s)
         return death
 
@@ -115,6 +116,7 @@ class DeathLog:
         if death := self._revocable.pop(worker_id, None):
             if death.event:
                 death.event.death_count -= 1
+                death.event.attempt_count -= len(death.positions)
             death.confirmation_s = death.event = None
             self._update_base_rate(death)
             self._classify_inputs(death.lost & self._tracked, time_s)
@@ -137,6 +139,8 @@ class DeathLog:
                 lost -= copies
         repeated = lost & self._lost
         death.positions |= positions
+        if death.event:
+            death.event.attempt_count += len(added)
         death.lost |= lost
         self._lost |= positions
         self._tracked |= repeated

@@ -14,6 +14,8 @@ class DeathEvent:
 
     start_s: float
     death_count: int = 0
+    # The attempts that have ended with them.
+    attempt_count: int = 0
 
 
 @dataclass(slots=True, eq=False)
