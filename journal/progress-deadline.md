@@ -37,3 +37,22 @@ It replaces each stage's stop timer, its pause, its row counts and overdue input
 The simulator and the coordinator's harness run it after each event. It found no violation.
 
 **Tests.** `tests/coordinator/test_progress_deadline.py` and `tests/coordinator/test_outage_timeout.py`.
+
+## 400 drawn jobs
+
+The script behind [the earlier counts](escalation.md#the-package-did-not-shrink) was not kept. `tests/coordinator/test_drawn_failures.py` draws such jobs again, on the coordinator's state machine, and CI runs 40 of them.
+Up to half of the inputs are invalid, often with the error of the quota, which can be as low as 5 calls in 2 s. All figures are simulated, for seeds 0 to 399.
+
+| | Right within 1,200 s | Right later | Unfinished | Stopped | With a wrong entry |
+|---|---|---|---|---|---|
+| 0f2602db, up to 3,600 s | 377 | 10 | 4 | 9 | 0 |
+| With the deadline, up to 3,600 s | 377 | 11 | 10 | 2 | 0 |
+| And both changes below, up to 4 hours | 383 | 15, the last after 5,855 s | 0 | 2 | 0 |
+
+**Rounds under a quota.** A failure counts only if a canary passes after its round, but half of the rounds had all waiting inputs and used up the window. Seven jobs stopped after 1,000 attempts at one input.
+Under refusals a round is now twice as large as the previous one if that had an output or its check passed, and otherwise half as large. With the check alone, three jobs with 60% of random refusals went from under 1,200 s to 1,800 s.
+The slowest jobs have 40 invalid inputs that raise the quota's error, and so need about 60 counted failures each.
+
+**A broken worker in a small job.** It failed all five inputs, the three probes met invalid inputs or that worker, and the job stopped after 0.5 s. With several workers, an exception now needs failed probes of up to 8 inputs, each preferably on a worker on which it has not failed.
+
+**The two that stop** have an outage of 400 s that starts before any call has succeeded. For 15 s that is identical to a wrong address, which a job reports instead of waiting for 10 minutes.

@@ -33,3 +33,15 @@ silently with a takeover: both runs lost exactly those 5,000 workers, isolated n
 In a cluster of 12, five losses of a third still isolate a valid input that never makes progress (7 of 10 seeds). A lost input takes one dictionary entry until its outcome.
 
 **Tests.** `tests/coordinator/test_repeated_mass_loss.py`, which counts executed lines instead of time.
+
+## Small fleets
+
+The rule counted each death as one chance of another loss, although its inputs are spread over all survivors. Now n is the number of the other deaths' inputs, at most their number times the survivors.
+
+| Of 8 seeds with five losses of a third, simulated: those that isolate an input | 6 workers | 9 | 12 | 24 |
+|---|---|---|---|---|
+| Before | 2 | 6 | 8 | 2 |
+| After | 2 | 6 | 1 | 0 |
+
+**What failed.** With that n in events that take half of the survivors or more, four fatal inputs on four workers killed 27 instead of at most 24, and a third of 48 workers 10.6 each instead of 8.8. Such events keep the earlier n, and those counts are unchanged.
+Two or three deaths at once are also what two or three fatal inputs cause, so clusters of 6 or 9 workers still isolate inputs.

@@ -37,8 +37,9 @@ A trace of the coordinator's messages in 20 such runs showed two causes, and rea
 |---|---|---|
 | An entry with `max_error_rate=1`, and otherwise a failed job | Without canaries, three failed probes meant that the stage had never worked, also if the third had failed at a new row or parts had been stored between them | Either fact ends the probes' verdict |
 | With canaries, two crashes in a row at one part gave an entry at any time of the input | Stored parts removed each counted crash before the next was counted, so the policy never saw two different rows | A removed failure at another row than the latest shows that the error is transient |
-| A first job waited for two minutes | The check of a worker on probation crashed, and its next trial awaited a commit that this worker's own bundle held | |
+| A first job waited for two minutes | The check of a worker on probation crashed, and its next trial awaited a commit that this worker's own bundle held | Once all remaining inputs are held, that trial starts after 15 s, like the ballots of an election |
 
 Until the policy has seen two rows, an entry still needs only two crashes at one row, as for a short input.
 
-**Tests.** `test_only_input_goes_on_while_its_crashes_move` and `test_crashes_that_stored_parts_have_passed_show_that_crashes_are_transient` in `tests/coordinator/test_long_inputs.py`.
+**Tests.** `test_only_input_goes_on_while_its_crashes_move` and `test_crashes_that_stored_parts_have_passed_show_that_crashes_are_transient` in `tests/coordinator/test_long_inputs.py`,
+and `test_worker_whose_check_has_failed_awaits_no_commit_that_it_holds` in `tests/coordinator/test_first_commit.py`.

@@ -717,3 +717,23 @@ def test_held_inputs_are_not_copied():
         cluster.advance_time(0.5)
 
     assert not cluster.held["b"]
+
+
+@pytest.mark.parametrize("worker_id", ["c", "x"])
+def test_worker_whose_check_has_failed_awaits_no_commit_that_it_holds(worker_id):
+    cluster = Cluster(input_count=1).start_first_job([worker_id, "a", "b"])
+    compute_row = cluster.compute_row
+    cluster.compute_row = lambda request, position: (
+        OUTAGE
+        if request.options.hosts[0].worker_id == worker_id
+        else compute_row(request, position)
+    )
+    cluster.finish_inputs([worker_id])
+    cluster.run_workers(10)
+    assert not cluster.table.outputs
+
+    cluster.compute_row = compute_row
+    cluster.run_workers(20)
+
+    assert list(cluster.table.outputs) == [0] * (worker_id == "c")
+    assert cluster.list_excluded_ids() == ["x"] * (worker_id == "x")

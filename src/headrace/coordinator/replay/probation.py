@@ -129,6 +129,10 @@ class Probation:
         bundles = (report.bundle for report in reports if isinstance(report, ReportBundle))
         return BitMap().union(*(bundle.positions for bundle in bundles))
 
+    def holds_all_inputs(self) -> bool:
+        """Return whether no commit can come before a worker on probation has matched."""
+        return self._outstanding <= self.list_held_positions()
+
     @property
     def has_held_reports(self) -> bool:
         """Whether finished work is held."""
@@ -332,8 +336,7 @@ class Probation:
 
     def _get_working_time(self) -> float:
         """Without an input left to run, no later bundle can show that the stages work."""
-        is_complete = self._outstanding <= self.list_held_positions()
-        return self._context.time_s if is_complete else self._last_rows_s
+        return self._context.time_s if self.holds_all_inputs() else self._last_rows_s
 
     def _judge_report(self, report: Report) -> Literal["release", "hold", "reject"]:
         is_undecided = self.is_undecided

@@ -30,6 +30,7 @@ from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages.control import CHECKED_ROW_COUNT
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.job import WorkerSpec
 
 # A check whose first inputs differ runs more of them, to tell a difference from noise.
@@ -77,6 +78,7 @@ class _Candidate:
     verdict_unserved_count: int = 0
     # If its sample has failed: `RecentOutputs.commit_count` at that time.
     failed_commit_count: int | None = None
+    failure_s: float = math.inf
     awaits_commit: bool = False
 
 
@@ -384,6 +386,10 @@ class WorkerChecks:
             self.is_commit_blocked
             or unserved_count
             or self.recent_outputs.commit_count != candidate.failed_commit_count
+            or (
+                self._context.time_s >= candidate.failure_s + MIN_OUTAGE_TIMEOUT_S
+                and self._membership.scan_workers((self, "held"), self.probation.holds_all_inputs)
+            )
         ):
             candidate.awaits_commit, candidate.next_trial_s = False, -math.inf
         return self._context.time_s >= candidate.next_trial_s
@@ -491,6 +497,7 @@ class WorkerChecks:
                 # It may be holding that commit, and no outage explains a lack of memory.
                 candidate.awaits_commit &= verdict.failure.kind != "oversized"
             candidate.failed_commit_count = self.recent_outputs.commit_count
+            candidate.failure_s = time_s
             candidate.next_trial_s = time_s + ROW_TIMEOUT_S * candidate.awaits_commit
             self._due_ids.add(candidate.spec.worker_id)
         else:
