@@ -15,9 +15,10 @@
 **Not built.** One column without words is too little evidence for a header: among a million random ids of 11 characters, about 50 have only lowercase letters, and the language of such a row may be `id`.
 
 **What stays open.** `id,en` below `id,language` and `a,de` has the shapes of the header `id,caption` below `id,label` and `a,cat`. No reader can tell them apart, so both are refused.
-Six titles such as `Owner,Anna` are likewise rows of a table. A later header without any known name is still a row.
+Six titles such as `Owner,Anna` are likewise rows of a table. A later header without any known name is still a row, unless it has distinct words in the URI column and another one, neither of which has had a word.
+That exception was added later, because `key,url,h,w` below real paths swapped values. It refuses a valid row only if that has words in all columns, even for its URI.
 
 **Cost.** Where ids are words, a later header in the letter case of the values and not of the first header, such as `ID,Caption` below `id,label` and `IA,Cat`, is a row again, as in ab58ba4.
 A first file of single rows that look like the titles above is skipped.
 
-**Tests.** The last two in `tests/sources/test_manifest_layouts.py`.
+**Tests.** `test_single_file_that_resembles_joined_files_is_read` and the later ones in `tests/sources/test_manifest_layouts.py`.

@@ -337,3 +337,25 @@ def test_single_file_that_resembles_joined_files_is_read(tmp_path, text, expecte
 def test_header_that_differs_from_the_values_of_its_columns_is_refused(tmp_path, text):
     with pytest.raises(ManifestError, match="row 3 is a header with other columns"):
         read_rows(tmp_path, {"m.csv": text})
+
+
+@pytest.mark.parametrize("row_count", [1, 5000])
+@pytest.mark.parametrize(
+    ("line", "is_header"),
+    [
+        ("key,url,h,w", True),
+        ("Video Link,clip_name,,", True),
+        ("none,NA,NA,NA", False),
+        ("cat,cat.mp4,wide,tall", False),
+        ("b,file,4,3", False),
+    ],
+)
+def test_later_header_without_a_known_name_is_refused(tmp_path, row_count, line, is_header):
+    rows = "".join(f"{index},clips/{index}.mp4,4,3\n" for index in range(row_count))
+    texts_by_path = {"m.csv": f"id,uri,width,height\n{rows}{line}\nz,z.mp4,3,4\n"}
+
+    if is_header:
+        with pytest.raises(ManifestError, match=f"row {row_count + 2} is a header with other"):
+            read_rows(tmp_path, texts_by_path)
+    else:
+        assert len(read_rows(tmp_path, texts_by_path)) == row_count + 2

@@ -50,8 +50,11 @@ class ColumnShapes:
         indexes = [index for index, cell in enumerate(cells) if cell.strip()]
         if not all(_WORDS_PATTERN.fullmatch(cells[index].strip()) for index in indexes):
             return False
-        ranges = self._wordless_ranges
-        return sum(min(row_index, len(self._rows)) in ranges[index] for index in indexes) > 1
+        return sum(self.is_wordless(index, row_index) for index in indexes) > 1
+
+    def is_wordless(self, column_index: int, row_index: int) -> bool:
+        """Return whether the column has values before `row_index`, but none of only words."""
+        return min(row_index, len(self._rows)) in self._wordless_ranges[column_index]
 
     @cached_property
     def _wordless_ranges(self) -> list[range]:

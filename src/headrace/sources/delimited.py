@@ -29,6 +29,8 @@ _MAX_ADJACENT_TITLE_COUNT = 2
 _MAX_TITLE_COUNT = 5
 # "#12" and "#cat" may be ids.
 _COMMENT_PATTERN = re.compile(r'[\ufeff"\s]*#([#\s]|[^\W\d][\w .-]*(=|: ))')
+# Each batch compiles it, which takes milliseconds with a class of all letters.
+_NAME_PATTERN = r"^[^./0-9]+$"
 _URI_PATTERN = re.compile(r"(\w+:/|\.{0,2})/\S+")
 
 # The limit is global. Its default of 128 KiB is less than a transcript.
@@ -263,7 +265,7 @@ def parse_delimited(
     first_row_number, key_names = header.line_index + 2, _list_key_names(header, source)
     name_patterns = (r"[\s_-]+".join(map(re.escape, name.split("_"))) for name in key_names)
     key_pattern = f"^(?:{'|'.join(name_patterns)})$"
-    shapes = None
+    shapes, uri_name = None, find_key_columns(header.names, source).uri
     for rows in group_rows(_read_rows(reader, header, has_quoting and is_quoting_optional)):
         shapes = shapes or ColumnShapes(header.names, rows)
         cells = pc.utf8_trim_whitespace(pa.array(list(chain.from_iterable(rows)), pa.string()))
@@ -276,6 +278,15 @@ def parse_delimited(
                 rows[index], first_row_number + int(index), header, key_names, shapes
             ):
                 has_content[index] = False
+        if uri_name:
+            uri_index = header.names.index(uri_name)
+            is_word = pc.match_substring_regex(
+                cells.take(cell_indices[:, uri_index]), _NAME_PATTERN
+            )
+            for index in np.flatnonzero(np.asarray(is_word) & has_content).tolist():
+                _check_renamed_header(
+                    rows[index], first_row_number + index, header, uri_index, shapes
+                )
         row_numbers.update((first_row_number + np.flatnonzero(has_content)).tolist())
         first_row_number += len(rows)
         columns = zip(header.names, cell_indices[has_content].T, strict=True)
@@ -346,12 +357,27 @@ def _is_repeated_header(
             and not shapes.is_row(cells, key_indexes)
         )
     if is_header or shapes.is_header(cells, row_number - header.line_index - 2):
-        raise ValueError(
-            f"row {row_number} is a header with other columns or another order than row "
-            f"{header.line_index + 1}; pass files with different columns as separate manifests. "
-            "If the row is an input, save the file as Parquet or JSON Lines"
-        )
+        raise _build_header_error(row_number, header)
     return False
+
+
+def _check_renamed_header(
+    cells: list[str], row_number: int, header: Header, uri_index: int, shapes: ColumnShapes
+) -> None:
+    """Raise ValueError for distinct words, one of them in a column of paths or URLs."""
+    row_index = row_number - header.line_index - 2
+    if shapes.is_wordless(uri_index, row_index) and shapes.is_header(cells, row_index):
+        names = list(filter(None, map(normalize_name, cells)))
+        if len(set(names)) == len(names):  # A row may repeat a word such as "NA".
+            raise _build_header_error(row_number, header)
+
+
+def _build_header_error(row_number: int, header: Header) -> ValueError:
+    return ValueError(
+        f"row {row_number} is a header with other columns or another order than row "
+        f"{header.line_index + 1}; pass files with different columns as separate manifests. "
+        "If the row is an input, save the file as Parquet or JSON Lines"
+    )
 
 
 def _has_swallowed_row(cells: list[str], column_count: int) -> bool:
