@@ -78,6 +78,7 @@ class Election:
         timeout_s: float,
         list_eligible_ids: Callable[[int], Iterable[str]],
         request_advance: Callable[[], None],
+        ballot_type: type[Ballot],
     ) -> None:
         self.sample = sample
         self.tie: tuple[list[int], str] | None = None
@@ -87,7 +88,7 @@ class Election:
         self._list_eligible_ids = list_eligible_ids
         self._request_advance = request_advance
         self._build_ballot = partial(
-            Ballot,
+            ballot_type,
             context=context,
             sample=sample,
             positions=sample.positions,

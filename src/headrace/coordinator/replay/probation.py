@@ -266,9 +266,8 @@ class Probation:
         self._election, self._result_s = None, self._context.time_s
         if not (election.sample.files or any(files.paths for files in result.outputs.values())):
             for check in self._empty_checks.values():
-                check.is_confirmed |= any(
-                    key in check.disputed_positions for key in election.sample.positions
-                )
+                if any(key in check.disputed_positions for key in election.sample.positions):
+                    check.reject_dispute()
             return None
         if result.routes:
             (random_paths := self._recent_outputs.random_paths).update(result.random_paths)
@@ -425,7 +424,7 @@ class Probation:
                     self._list_eligible_ids,
                 )
             check.advance(self._get_working_time)
-            if check.disputed_positions and not check.is_confirmed:
+            if check.disputed_positions:
                 self._start_election(Sample(list(check.disputed_positions), {}))
         return check is not None and check.is_confirmed and self._has_quorum()
 
@@ -457,7 +456,10 @@ class Probation:
         return self._election
 
     def _build_election(
-        self, sample: Sample, list_eligible_ids: Callable[[int], Iterable[str]]
+        self,
+        sample: Sample,
+        list_eligible_ids: Callable[[int], Iterable[str]],
+        ballot_type: type[Ballot] = Ballot,
     ) -> Election:
         return Election(
             self._context,
@@ -468,6 +470,7 @@ class Probation:
             timeout_s=self._compute_timeout(),
             list_eligible_ids=list_eligible_ids,
             request_advance=self.request_advance,
+            ballot_type=ballot_type,
         )
 
     def _compute_timeout(self) -> float:
