@@ -54,6 +54,17 @@ class Cluster(ReplayCluster):
         self.send_message(worker_id, control.ReportFirstRows(RUN_ID, 0, 1, position, producer_ids))
         return producer_ids
 
+    def report_empty_bundle(self, worker_id, input_count):
+        positions = BitMap(self.request_lease(worker_id, input_count))
+        self.held[worker_id] -= positions
+        ids = pack_input_ids([f"input-{position}" for position in positions])
+        bundle = Bundle(
+            bundle_id="empty", positions=positions, packed_input_ids=ids, files=[], schema=None
+        )
+        producer_ids = self.list_producers([worker_id])
+        self.send_message(worker_id, control.ReportBundle(RUN_ID, bundle, producer_ids))
+        return positions
+
     def list_excluded_ids(self):
         workers = self.machine.get_status().workers
         return [item.spec.worker_id for item in workers if item.fault]
@@ -454,6 +465,56 @@ def test_differing_worker_commits_no_empty_output_of_a_sparse_bundle():
     cluster.run_workers(15)
 
     assert positions.max() not in cluster.table.outputs
+
+
+@pytest.mark.parametrize("result", [OUTAGE, "lost"])
+@pytest.mark.parametrize("failing_indexes", [range(4), range(4, 12), range(1, 40, 3)])
+def test_inputs_that_fail_on_a_voter_leave_no_other_empty_output_unconfirmed(
+    result, failing_indexes
+):
+    cluster = Cluster(1000, input_s=0).start_first_job(["a", "b", "x"])
+    positions = cluster.report_empty_bundle("x", 42)
+
+    def compute_row(request, position):
+        if position == positions.max():
+            return drop_rows_on_differing_workers(request, position)
+        return result if position - positions.min() in failing_indexes else None
+
+    cluster.compute_row = compute_row
+    cluster.run_workers(200)
+
+    assert (len(cluster.table.outputs), cluster.list_excluded_ids()) == (0, ["x"])
+
+
+@pytest.mark.parametrize("outvoted_id", "abcd")
+def test_outvoted_voter_confirms_no_other_input_of_an_empty_bundle(outvoted_id):
+    cluster = Cluster(1000, input_s=0).start_first_job("xabcd")
+    positions = cluster.report_empty_bundle("x", 20)
+
+    def compute_row(request, position):
+        worker_id = request.options.hosts[0].worker_id
+        if position == positions.max():
+            return drop_rows_on_differing_workers(request, position)
+        return WRONG_ROW if (worker_id, position) == (outvoted_id, positions.min()) else None
+
+    cluster.compute_row = compute_row
+    cluster.run_workers(60)
+
+    assert positions.max() not in cluster.table.outputs
+
+
+def test_large_empty_bundle_runs_once_on_each_voter_in_few_leases():
+    cluster = Cluster(1000, input_s=0).start_first_job("abc")
+    cluster.compute_row, group_ids = lambda request, _: group_ids.add(request.group_id), set()
+
+    positions = cluster.report_empty_bundle("a", 100)
+    cluster.run_workers(5)
+
+    assert cluster.table.outputs == positions
+    assert (sum(item.total() for item in cluster.replay_counts.values()), len(group_ids)) == (
+        100,
+        5,
+    )
 
 
 def test_worker_without_a_share_is_checked_when_it_gets_one():
