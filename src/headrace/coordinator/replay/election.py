@@ -17,6 +17,7 @@ from headrace.coordinator.replay.ballot import REPETITION_ROLES, Ballot
 from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.runner import TrialContext, remove_fields
 from headrace.coordinator.replay.samples import Outputs, Sample
+from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
 
 # For each stage. Its other workers are checked against the result, like any that joins later.
@@ -28,6 +29,9 @@ _MAX_ROUND_COUNT = 3
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.25, 8.0
 # A ballot is copied once a helper has emitted no row for this long, as a fetch without its store.
 _COPY_DELAY_S = 15.0
+
+# A stage's index and a worker's id.
+_Share = tuple[int, str]
 
 
 @dataclass(eq=False)
@@ -65,6 +69,8 @@ class Election:
     Attributes:
         tie: The indexes of the stages with several voters, and a difference, if no step is left.
         has_failed: A ballot has failed or was lost, perhaps because of the sample.
+        needed_shares: The stage indexes and worker ids of the shares of `max_concurrency` that the
+            current ballots need. Voters without a share get one in turn.
     """
 
     def __init__(
@@ -83,6 +89,9 @@ class Election:
         self.sample = sample
         self.tie: tuple[list[int], str] | None = None
         self.has_failed = False
+        self.needed_shares: set[_Share] = set()
+        stages = context.hosts.membership.stages
+        self._limits = {i: limit for i in stage_indexes if (limit := stages[i].max_concurrency)}
         self._context = context
         self.timeout_s = timeout_s
         self._list_eligible_ids = list_eligible_ids
@@ -123,6 +132,7 @@ class Election:
         is_compared = self._compare_ballots(ballots)
         absent_ids = {key for key, voter in self._voters.items() if self._is_absent(voter)}
         voter_ids = self._list_counted_voters(ballots, absent_ids)
+        self._update_needed_shares(absent_ids, may_move=is_compared and self.timeout_s < math.inf)
         if not all(voter_ids.values()):
             # An outage must not switch the comparison off.
             failure_s = min(voter.failure_s for voter in self._voters.values())
@@ -161,17 +171,44 @@ class Election:
         return {key: ballot for key, ballot in ballots.items() if ballot}
 
     def _update_voters(self) -> None:
-        """A voter keeps its seat. A hash selects the others, because neighbors share faults."""
+        """A voter keeps its seat, and the holders of shares get the free ones first."""
         for index, voter_ids in self._voter_ids.items():
             eligible_ids = set(self._list_eligible_ids(index))
             voter_ids &= eligible_ids
             count, other_ids = MAX_VOTER_COUNT - len(voter_ids), eligible_ids - voter_ids
-            voter_ids.update(heapq.nsmallest(count, other_ids, _rank_worker))
+            voter_ids.update(heapq.nsmallest(count, other_ids, self._rank_voter))
         worker_ids = sorted(set().union(*self._voter_ids.values()))
         self._voters = {
             key: self._voters.get(key) or _Voter(self._other_ballots.pop(key, None))
             for key in worker_ids
         }
+
+    def _rank_voter(self, worker_id: str) -> tuple[int, int, str]:
+        missing_count = sum(not self._has_share((index, worker_id)) for index in self._limits)
+        return missing_count, *_rank_worker(worker_id)
+
+    def _has_share(self, share: _Share) -> bool:
+        return self._context.hosts.has_share(share[1], share[0])
+
+    def _list_shares(self, worker_id: str, voter: _Voter) -> set[_Share]:
+        """Return the shares of voters that the next step of `voter` needs."""
+        route = voter.ballot.route if voter.ballot else dict.fromkeys(self._limits, worker_id)
+        return {(i, route[i]) for i in self._limits if route[i] in self._voter_ids[i]}
+
+    def _update_needed_shares(self, absent_ids: set[str], *, may_move: bool) -> None:
+        """Each move may load a model, so shares move only once their holders have voted."""
+        voters = [(key, item) for key, item in self._voters.items() if key not in absent_ids]
+        due = [
+            self._list_shares(key, item) for key, item in voters if not self._is_ready(item.ballot)
+        ]
+        previous = self.needed_shares
+        running = (item for item in due if item <= previous or all(map(self._has_share, item)))
+        self.needed_shares = set().union(*running)
+        if self.needed_shares or not may_move:
+            return
+        missing_count = count_missing_votes(len(voters) - len(due), len(voters))
+        count = min([max(missing_count, 1), *self._limits.values()])
+        self.needed_shares = set().union(*itertools.islice(filter(None, due), count))
 
     def _advance_voter(self, worker_id: str, voter: _Voter) -> None:
         context = self._context
@@ -182,7 +219,8 @@ class Election:
             return
         previous_state = bool(ballot.outputs), ballot.repetition_count
         voter.ballot = ballot = self._advance_copies(worker_id, voter, ballot)
-        if not ballot.advance(self._repetition_count):
+        has_shares = all(map(self._has_share, self._list_shares(worker_id, voter)))
+        if not ballot.advance(self._repetition_count if has_shares else 0):
             voter.is_too_small = bool(ballot.failure and ballot.failure.kind == "oversized")
             self._discard_ballot(voter)
         elif previous_state != (bool(ballot.outputs), ballot.repetition_count):
@@ -351,6 +389,7 @@ class Election:
 
 
 def _rank_worker(worker_id: str) -> tuple[int, str]:
+    """A hash selects the voters, because neighbors share faults."""
     return zlib.crc32(worker_id.encode()), worker_id
 
 

@@ -157,7 +157,8 @@ class Probation:
         producer = self.workers.get(worker_id)
         if producer is None:
             return False
-        return not (self.is_undecided and self._is_alone(producer, is_present=True))
+        is_undecided, list_ids = self.is_undecided, self._list_eligible_ids
+        return not (is_undecided and self._is_alone(producer, list_ids, is_present=True))
 
     def remove_worker(self, worker_id: str) -> None:
         self.ballots.pop(worker_id, None)
@@ -255,9 +256,12 @@ class Probation:
         if not self.is_undecided:
             self._election, self.missing_voter_counts = None, {}
             self._empty_checks.clear()
+        self._limits.voter_shares.pop(self._context.table_index, None)
         if (election := self._election) is None or self._awaits_voters(self._indexes):
             return None
         result = election.advance(self._get_working_time)
+        if result is None:
+            self._limits.voter_shares[self._context.table_index] = election.needed_shares
         self._handle_tie(election.tie)
         if result is None or not self._has_quorum(result.routes):
             if election.sample.files:  # The input of a part may yet prove fatal.
@@ -340,23 +344,27 @@ class Probation:
     def _judge_report(self, report: Report) -> Literal["release", "hold", "reject"]:
         is_undecided = self.is_undecided
         decision: Literal["release", "hold"] = "release"
+        is_empty = isinstance(report, ReportBundle) and not _has_rows(report)
+        list_ids = self._list_holder_ids if is_empty else self._list_eligible_ids
         for probation_id in report.producer_ids - self._matched_ids:
             if (producer := self._producers.get(probation_id)) is None:
                 return "reject"
             is_present = self.workers.get(producer.spec.worker_id) is producer
             is_staying = is_present and producer.spec.worker_id not in self._membership.draining
-            if is_undecided and self._is_alone(producer, is_present=is_staying):
+            if is_undecided and self._is_alone(producer, list_ids, is_present=is_staying):
                 continue
             if not is_present:
                 return "reject"
             decision = "hold"
         return decision
 
-    def _is_alone(self, producer: _Producer, *, is_present: bool) -> bool:
+    def _is_alone(
+        self, producer: _Producer, list_ids: Callable[[int], Iterator[str]], *, is_present: bool
+    ) -> bool:
         """One that leaves must never have had a rival, since that may have left first."""
         worker_id = producer.spec.worker_id
         for index in producer.stage_indexes:
-            if any(key != worker_id for key in islice(self._list_eligible_ids(index), 2)):
+            if any(key != worker_id for key in islice(list_ids(index), 2)):
                 return False
         if self._awaits_voters(producer.stage_indexes):
             return False
@@ -392,6 +400,21 @@ class Probation:
         )
 
     def _list_eligible_ids(self, index: int) -> Iterator[str]:
+        """Return the holders of the stage, and the workers that a share can move to."""
+        limits, membership = self._limits, self._membership
+        yield from self._list_holder_ids(index)
+        limit = membership.stages[index].max_concurrency
+        if limit and not any(
+            limits.has_share(k, index) for k in membership.draining_by_stage[index]
+        ):
+            yield from (
+                key
+                for key in membership.workers_by_stage[index]
+                if limits.may_get_share(key, index)
+                and not (limits.has_share(key, index) or limits.awaits_share(key, index))
+            )
+
+    def _list_holder_ids(self, index: int) -> Iterator[str]:
         limits, draining_ids = self._limits, self._membership.draining_by_stage[index]
         # A draining worker keeps its share until its exit, which would wait for the successor.
         is_share_held = any(limits.has_share(key, index) for key in draining_ids)
@@ -421,7 +444,7 @@ class Probation:
                     bundle,
                     {producer.spec.worker_id for producer in producers},
                     self._build_election,
-                    self._list_eligible_ids,
+                    self._list_holder_ids,
                 )
             check.advance(self._get_working_time)
             if check.disputed_positions:

@@ -202,6 +202,7 @@ class WorkerChecks:
     def waive_checks(self) -> None:
         """Pass all candidates, because the table accepts no further row."""
         self.missing_voter_counts = {}
+        self._limits.voter_shares.pop(self._context.table_index, None)
         self._start_probation_checks()
         for candidate in list(self._candidates.values()):
             self._finish_check(candidate, CheckResult())

@@ -1,5 +1,6 @@
 """Divides each stage's `max_concurrency` among the workers."""
 
+import math
 from dataclasses import dataclass
 
 from headrace.coordinator.scheduling.membership import Membership
@@ -52,6 +53,8 @@ class CallLimits:
         self._has_disabled_changed = False
         # By stage index: the workers that get a share as soon as one is free.
         self._due_ids: dict[int, set[str]] = {index: set() for index in self._shares}
+        # By table index: the stage indexes and worker ids that its election needs a share for.
+        self.voter_shares: dict[int, set[tuple[int, str]]] = {}
 
     def has_share(self, worker_id: str, stage_index: int) -> bool:
         """Return whether the worker may run the stage, given that it is able to."""
@@ -62,6 +65,11 @@ class CallLimits:
     def awaits_share(self, worker_id: str, stage_index: int) -> bool:
         is_due = worker_id in self._due_ids.get(stage_index, ())
         return is_due and not self.has_share(worker_id, stage_index)
+
+    def may_get_share(self, worker_id: str, stage_index: int) -> bool:
+        """Return whether nothing speaks against moving a share of the stage to the worker."""
+        is_disabled = stage_index in self._disabled_indexes.get(worker_id, ())
+        return not (is_disabled or (stage_index, worker_id) in self._avoided)
 
     def has_any_share(self, worker_id: str) -> bool:
         return any(self.has_share(worker_id, index) for index in self._shares)
@@ -141,12 +149,15 @@ class CallLimits:
         if time_s < self._start_s:
             free_count = min(free_count, 0)
         workers = self._membership.workers_by_stage[index].values()
-        # If there are more workers than calls, those that have a share keep it, unless an input
-        # needs the largest. Free shares go to the workers that joined first.
+        # If there are more workers than calls, those that have a share keep it, unless a vote needs
+        # another, or an input the largest. Free shares go to the workers that joined first.
+        elections = sorted(self.voter_shares.items(), reverse=True)
+        voter_ranks = {key: rank for rank, pairs in elections for i, key in pairs if i == index}
         specs = sorted(
             workers,
             key=lambda spec: (
                 (index, spec.worker_id) in self._avoided,
+                voter_ranks.get(spec.worker_id, math.inf),
                 -spec.memory_bytes if index in self.oversized_indexes else 0,
                 not self.has_share(spec.worker_id, index),
             ),
