@@ -16,6 +16,7 @@ from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.outcome import Bundle, pack_input_ids
 from headrace.protocol.messages.parts import PartId
+from headrace.protocol.messages.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES
 from tests.support.replay_harness import STORED_ROW, ReplayCluster
 
@@ -27,7 +28,7 @@ class Cluster(ReplayCluster):
     """A worker whose id starts with "x" computes `WRONG_ROW`."""
 
     def __init__(self, input_count=100, input_s=0.01):
-        self.deleted_parts = []
+        self.deleted_parts, self.call_limits, self.holder_ids = [], {}, []
         super().__init__(input_count, input_s)
 
     def compute_row(self, request, position):
@@ -65,6 +66,18 @@ class Cluster(ReplayCluster):
         self.send_message(worker_id, control.ReportBundle(RUN_ID, bundle, producer_ids))
         return positions
 
+    def send_heartbeat(self, worker_id, **fields):
+        """A share moves only after its holder has confirmed it, and then its revocation."""
+        stages = fields.setdefault("stages", [StageReport(StageCounters()) for _ in STAGES])
+        for index, count in self.call_limits.get(worker_id, {}).items():
+            stages[index].call_bound = count
+        super().send_heartbeat(worker_id, **fields)
+
+    def advance_time(self, *arguments, **options):
+        super().advance_time(*arguments, **options)
+        for worker_id in filter(self.call_limits.get, self.worker_ids):
+            self.send_heartbeat(worker_id)
+
     def list_excluded_ids(self):
         workers = self.machine.get_status().workers
         return [item.spec.worker_id for item in workers if item.fault]
@@ -72,6 +85,11 @@ class Cluster(ReplayCluster):
     def _execute_command(self, command):
         if isinstance(command, commands.DeleteParts):
             self.deleted_parts += command.parts
+        elif isinstance(getattr(command, "message", None), control.AssignPeers):
+            worker_id, limits = self._names[command.connection_id], command.message.call_limits
+            if any(limits.values()) and not any(self.call_limits.get(worker_id, {}).values()):
+                self.holder_ids.append(worker_id)
+            self.call_limits[worker_id] = limits
         elif isinstance(command, commands.SaveHistory):
             record = self.records[command.sequence_number]
             self.records[command.sequence_number] = replace(record, history=command.history)
@@ -408,7 +426,6 @@ def test_majority_confirms_an_empty_output_that_a_differing_worker_disputes():
     assert len(cluster.table.outputs) == 6
 
 
-@pytest.mark.xfail(strict=True, reason="every selected voter must answer", raises=AssertionError)
 def test_hanging_worker_does_not_delay_the_empty_outputs_of_others():
     cluster = Cluster().start_first_job("abcde")
     cluster.compute_row = lambda *_: None
@@ -449,7 +466,6 @@ def test_differing_minority_confirms_no_empty_output(differing_count, worker_cou
     assert not cluster.table.outputs
 
 
-@pytest.mark.xfail(strict=True, reason="only the first 4 inputs of a bundle are confirmed")
 def test_differing_worker_commits_no_empty_output_of_a_sparse_bundle():
     cluster = Cluster().start_first_job(["a", "b", "x"])
     positions = BitMap(cluster.request_lease("x", 10))
@@ -519,14 +535,14 @@ def test_large_empty_bundle_runs_once_on_each_voter_in_few_leases():
 
 def test_worker_without_a_share_is_checked_when_it_gets_one():
     stages = [replace(item, max_concurrency=1) if item.resources else item for item in STAGES]
-    cluster = Cluster().start_first_job(["a", "b"], stages=stages)
+    cluster = Cluster().start_first_job(["a", "b", "c"], stages=stages)
 
     cluster.finish_input("a")
-    cluster.finish_input("b", ["a"])
+    cluster.finish_input("c", ["a"])
     cluster.run_workers(5)
 
     assert len(cluster.table.outputs) == 2
-    assert cluster.get_admission("b").unchecked_indexes == {2}
+    assert cluster.get_admission("c").unchecked_indexes == {2}
 
 
 def test_parts_of_a_differing_worker_are_deleted():
@@ -601,7 +617,6 @@ def test_new_coordinator_holds_the_same_bundles():
     assert cluster.table.outputs == reports["a"].bundle.positions
 
 
-@pytest.mark.xfail(strict=True, reason="a worker without a share does not vote")
 @pytest.mark.parametrize("limit", [1, 2])
 def test_workers_without_a_share_outvote_a_differing_holder(limit):
     stages = [replace(item, max_concurrency=limit) if item.resources else item for item in STAGES]
