@@ -301,6 +301,7 @@ class WorkerRegistry:
         open_job, unassigned_count, busy_ids = self._open_jobs[job_id], 0, []
         if time_s < self._reconnection_deadline_s:
             unassigned_count = max(len(self._absent_ids) - self._replacement_count, 0)
+        absent_count = unassigned_count
         for worker in self.workers.values():
             # It is a member of the job, or is leaving the cluster.
             if not worker.is_moving if worker.is_draining else worker.open_job is open_job:
@@ -312,7 +313,7 @@ class WorkerRegistry:
                 unassigned_count += 1
             else:
                 busy_ids.append(worker.spec.worker_id)
-        return OutsideVoters(unassigned_count, busy_ids)
+        return OutsideVoters(unassigned_count, busy_ids, absent_count)
 
     def is_excluded(self, worker_id: str) -> bool:
         """Return whether any open job has excluded the worker."""

@@ -20,8 +20,10 @@ from headrace.protocol.messages.control import CanaryResult
 from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.outcome import Bundle, OutputFiles
 
-# Takes the sample, a function that returns the voters of the stage at an index, and a ballot type.
-ElectionFactory = Callable[[Sample, Callable[[int], Iterable[str]], type[Ballot]], Election]
+# Takes the sample, stage indexes, a function that returns the voters for one, and a ballot type.
+ElectionFactory = Callable[
+    [Sample, list[int], Callable[[int], Iterable[str]], type[Ballot]], Election
+]
 
 # A voter gets a substitute once no call has returned for this many mean calls and an outage.
 _SILENT_CALL_COUNT = 3
@@ -91,7 +93,9 @@ class EmptyOutputCheck:
         self._rank = zlib.crc32(bundle.bundle_id.encode())
         # By stage index, and then by the index of a vote.
         self._voter_ids: defaultdict[int, dict[int, str]] = defaultdict(dict)
+        # A stage with only one worker runs as a part of the other stages' ballots.
         indexes = context.routes.user_indexes
+        self._indexes = indexes = list(filter(self._count_voters, indexes)) or indexes
         self._required_count = max([1, *map(self._count_voters, indexes)])
         other_counts = (len(self._get_eligible_ids(i)[:MAX_VOTER_COUNT]) - 1 for i in indexes)
         self._max_count = max([self._required_count, *other_counts])
@@ -165,7 +169,10 @@ class EmptyOutputCheck:
         remaining.difference_update(positions)
         vote.group_count, vote.progress_s = 2 * vote.group_count, self._context.time_s
         vote.election = self._build_election(
-            Sample(list(positions), {}), partial(self._select_voter, vote.index), _GroupBallot
+            Sample(list(positions), {}),
+            self._indexes,
+            partial(self._select_voter, vote.index),
+            _GroupBallot,
         )
 
     def _is_silent(self, vote: _Vote) -> bool:

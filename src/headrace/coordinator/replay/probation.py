@@ -7,8 +7,9 @@ and its `Admission.probation_id` follows its rows into each report of a writer.
 import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import chain, islice
-from typing import Literal, NamedTuple
+from functools import partial
+from itertools import chain
+from typing import Literal, NamedTuple, TypeGuard
 
 from pyroaring import BitMap
 
@@ -25,7 +26,7 @@ from headrace.coordinator.scheduling.electorate import Electorate
 from headrace.protocol.messages.control import ReportBundle, ReportFirstRows, ReportParts
 from headrace.protocol.messages.job import WorkerSpec
 
-# After a tie, the job waits this long for a further worker, or for one of another job.
+# The job waits this long for a further worker after a tie, and for one of another job.
 _TIE_TIMEOUT_S, _BORROW_TIMEOUT_S = 15.0, 120.0
 # A check may wait for a running input, and then takes as long itself.
 _BUSY_TIME_FACTOR = 3
@@ -110,7 +111,7 @@ class Probation:
         self._timeout_s = ROW_TIMEOUT_S
         self._has_parts = any(self._membership.stages[i].is_splittable for i in self._indexes)
         self._has_held_bundle = False
-        self._tie_start_s = math.inf
+        self._tie_start_s = self._borrow_start_s = math.inf
         self._last_rows_s = self._result_s = -math.inf
         self._is_due = False
 
@@ -157,8 +158,10 @@ class Probation:
         producer = self.workers.get(worker_id)
         if producer is None:
             return False
-        is_undecided, list_ids = self.is_undecided, self._list_eligible_ids
-        return not (is_undecided and self._is_alone(producer, list_ids, is_present=True))
+        return not self.is_undecided or not (
+            self._blocks_voters(producer)
+            or self._is_alone(producer, self._list_eligible_ids, is_present=True)
+        )
 
     def remove_worker(self, worker_id: str) -> None:
         self.ballots.pop(worker_id, None)
@@ -257,7 +260,13 @@ class Probation:
             self._election, self.missing_voter_counts = None, {}
             self._empty_checks.clear()
         self._limits.voter_shares.pop(self._context.table_index, None)
-        if (election := self._election) is None or self._awaits_voters(self._indexes):
+        election = self._election
+        if election is None or self._list_borrowing_indexes(self._indexes):
+            # The job keeps a borrowed worker while reports are held, which may ask for another.
+            indexes = self.missing_voter_counts if self._held else ()
+            self.missing_voter_counts = dict.fromkeys(indexes, 0)
+            return None
+        if self._awaits_voters(self._indexes):
             return None
         result = election.advance(self._get_working_time)
         if result is None:
@@ -287,8 +296,12 @@ class Probation:
             report = item.report
             decision = self._judge_report(report)
             if decision != "release" and self.is_undecided:
-                if isinstance(report, ReportBundle) and not _has_rows(report):
+                if _is_empty_bundle(report):
                     decision = "release" if self._confirm_empty_outputs(report) else "hold"
+                elif indexes := self._list_borrowing_indexes(self._indexes):
+                    if self._is_awaited(report):
+                        self._borrow_start_s = min(self._borrow_start_s, self._context.time_s)
+                        self.missing_voter_counts = dict.fromkeys(indexes, 1)
                 elif decision == "hold" or not isinstance(report, ReportFirstRows):
                     # The workers that remain after a rejection could lose their next rows too.
                     self._elect_for_report(report)
@@ -344,16 +357,17 @@ class Probation:
     def _judge_report(self, report: Report) -> Literal["release", "hold", "reject"]:
         is_undecided = self.is_undecided
         decision: Literal["release", "hold"] = "release"
-        is_empty = isinstance(report, ReportBundle) and not _has_rows(report)
+        is_empty = _is_empty_bundle(report)
         list_ids = self._list_holder_ids if is_empty else self._list_eligible_ids
         for probation_id in report.producer_ids - self._matched_ids:
             if (producer := self._producers.get(probation_id)) is None:
                 return "reject"
             is_present = self.workers.get(producer.spec.worker_id) is producer
             is_staying = is_present and producer.spec.worker_id not in self._membership.draining
-            if is_undecided and self._is_alone(producer, list_ids, is_present=is_staying):
+            is_alone = is_undecided and self._is_alone(producer, list_ids, is_present=is_staying)
+            if is_alone and (is_empty or not self._list_borrowing_indexes(producer.stage_indexes)):
                 continue
-            if not is_present:
+            if not is_present or (is_undecided and not is_empty and self._blocks_voters(producer)):
                 return "reject"
             decision = "hold"
         return decision
@@ -364,13 +378,24 @@ class Probation:
         """One that leaves must never have had a rival, since that may have left first."""
         worker_id = producer.spec.worker_id
         for index in producer.stage_indexes:
-            if any(key != worker_id for key in islice(list_ids(index), 2)):
+            if any(key != worker_id for key in list_ids(index)):
                 return False
         if self._awaits_voters(producer.stage_indexes):
             return False
         return is_present or not any(
             other.spec.worker_id != worker_id and other.stage_indexes & producer.stage_indexes
             for other in self._producers.values()
+        )
+
+    def _blocks_voters(self, producer: _Producer) -> bool:
+        """Return whether it drains, and a stage's other workers get no share before its exit."""
+        worker_id, membership = producer.spec.worker_id, self._membership
+        return worker_id in membership.draining and any(
+            self._limits.has_share(worker_id, index)
+            and (member_ids := membership.workers_by_stage[index])
+            and not any(self._limits.has_share(key, index) for key in member_ids)
+            for index in producer.stage_indexes
+            if membership.stages[index].max_concurrency
         )
 
     def _has_quorum(self, routes: list[Route] | None = None) -> bool:
@@ -399,19 +424,30 @@ class Probation:
             count_voters(stages[index]).unassigned_count for index in indexes
         )
 
+    def _list_borrowing_indexes(self, indexes: Iterable[int]) -> list[int]:
+        """Return the stages with one worker, for which the cluster has a second voter elsewhere."""
+        if self._context.time_s >= self._borrow_start_s + _BORROW_TIMEOUT_S:
+            return []
+        membership, count_voters = self._membership, self._electorate.count_outside_voters
+        return [
+            index
+            for index in indexes
+            if len(membership.workers_by_stage[index]) + len(membership.draining_by_stage[index])
+            < 2
+            and membership.scan_workers(
+                (self, "voters", index), partial(count_voters, membership.stages[index])
+            ).connected_count
+        ]
+
     def _list_eligible_ids(self, index: int) -> Iterator[str]:
-        """Return the holders of the stage, and the workers that a share can move to."""
+        """Return the stage's holders, and the workers that a share can move to. Ids may repeat."""
         limits, membership = self._limits, self._membership
         yield from self._list_holder_ids(index)
-        limit = membership.stages[index].max_concurrency
-        if limit and not any(
-            limits.has_share(k, index) for k in membership.draining_by_stage[index]
-        ):
+        if membership.stages[index].max_concurrency:
             yield from (
                 key
                 for key in membership.workers_by_stage[index]
-                if limits.may_get_share(key, index)
-                and not (limits.has_share(key, index) or limits.awaits_share(key, index))
+                if limits.may_get_share(key, index) and not limits.has_share(key, index)
             )
 
     def _list_holder_ids(self, index: int) -> Iterator[str]:
@@ -475,19 +511,20 @@ class Probation:
 
     def _start_election(self, sample: Sample) -> Election:
         self._timeout_s, self._is_due = self._compute_timeout(), True
-        self._election = self._build_election(sample, self._list_eligible_ids)
+        self._election = self._build_election(sample, self._indexes, self._list_eligible_ids)
         return self._election
 
     def _build_election(
         self,
         sample: Sample,
+        stage_indexes: list[int],
         list_eligible_ids: Callable[[int], Iterable[str]],
         ballot_type: type[Ballot] = Ballot,
     ) -> Election:
         return Election(
             self._context,
             sample,
-            self._indexes,
+            stage_indexes,
             first_count=sample.count_first_group(sample.positions, self._max_row_count),
             max_row_count=self._max_row_count,
             timeout_s=self._compute_timeout(),
@@ -527,3 +564,7 @@ def _has_rows(report: Report) -> bool:
     return isinstance(report, ReportBundle) and bool(
         report.bundle.files and report.bundle.row_count
     )
+
+
+def _is_empty_bundle(report: Report) -> TypeGuard[ReportBundle]:
+    return isinstance(report, ReportBundle) and not _has_rows(report)

@@ -18,6 +18,12 @@ class OutsideVoters(NamedTuple):
     unassigned_count: int = 0
     # They serve other jobs.
     busy_ids: Sequence[str] = ()
+    # Those of `unassigned_count` that have yet to reconnect.
+    absent_count: int = 0
+
+    @property
+    def connected_count(self) -> int:
+        return self.total_count - self.absent_count
 
     @property
     def total_count(self) -> int:
