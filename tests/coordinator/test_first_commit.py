@@ -703,7 +703,6 @@ def test_differing_worker_is_no_majority_while_the_others_are_unavailable(fault,
     assert not cluster.table.outputs
 
 
-@pytest.mark.xfail(strict=True, reason="a job borrows a voter only after a tie")
 def test_only_worker_of_a_job_is_compared_with_those_of_another_job():
     cluster = Cluster().start_first_job(["x"])
     cluster.input_count = 1

@@ -5,8 +5,9 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from tests.coordinator.test_first_commit import OUTAGE, Cluster
-from tests.support.coordinator_harness import STAGES
+from headrace.protocol.messages import control
+from tests.coordinator.test_first_commit import OUTAGE, WRONG_ROW, Cluster
+from tests.support.coordinator_harness import RUN_ID, STAGES
 from tests.support.replay_harness import STORED_ROW
 
 
@@ -81,3 +82,19 @@ def test_job_fails_if_the_two_workers_of_one_share_differ():
     cluster.run_workers(90)
 
     assert (cluster.get_status().state, len(cluster.table.outputs)) == ("failed", 0)
+
+
+@pytest.mark.parametrize("row", [WRONG_ROW, None])
+def test_draining_holder_of_the_only_share_exits_at_once_and_commits_no_row(row):
+    cluster = start_job("xab", 1)
+    cluster.compute_row = lambda *_: row
+    for worker_id in "xa":
+        cluster.request_lease(worker_id, 1)
+    cluster.send_message("x", control.AnnounceDrain(RUN_ID))
+
+    cluster.finish_input("x", row=row)
+    cluster.send_message("x", control.RequestExit(RUN_ID))
+    cluster.run_workers(3)
+
+    assert cluster.take_messages("x", control.AllowExit)
+    assert row is None or not cluster.table.outputs

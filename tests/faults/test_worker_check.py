@@ -285,3 +285,33 @@ def test_check_runs_the_parts_of_a_long_input_one_after_another(job, cluster, tm
     (tmp_path / "end").touch()
     assert submitted.wait(TIMEOUT_S).message == ""
     assert (tmp_path / "late-steps").read_text().startswith("sdsd")
+
+
+@pytest.mark.parametrize("limit", [1, 2])
+def test_first_holder_of_max_concurrency_is_outvoted(job, limit):
+    job.add_worker(embed_SCALE="2")
+    for _ in range(2):
+        job.add_worker()
+    job.fast_path.touch()
+
+    job.submit(max_concurrency=limit, describe_row=lambda _: {"request": uuid.uuid4().hex})
+
+    assert job.finish().unchecked_worker_count == 0
+
+
+def test_only_worker_of_a_first_job_is_outvoted_by_those_of_another_job(job, cluster):
+    for _ in range(2):
+        job.add_worker()
+    rows = hr.from_items([{"input_id": str(index)} for index in range(100_000)])
+    rows = rows.map(lambda row: time.sleep(0.05) or row, resources={"model": 1})
+    other = cluster.client.submit(rows.write_delta(cluster.directory / "other"))
+    cluster.wait_until(lambda: other.get_status().committed_count)
+    job.add_worker(embed_SCALE="2")  # It has the fewest leases, so the next job gets it.
+    job.fast_path.touch()
+
+    job.submit()
+
+    assert job.finish().unchecked_worker_count == 0
+    committed_count = other.get_status().committed_count
+    cluster.wait_until(lambda: other.get_status().committed_count > committed_count)
+    other.cancel()
