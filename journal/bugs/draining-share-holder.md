@@ -11,3 +11,5 @@ Found by an independent test of the [comparison during a drain](first-rows.md), 
 **Open, from the same test.** Each selected voter of an empty bundle must answer, so one that hangs delays it until the row timeout. Replacing a silent voter after 15 s was not tried. `test_hanging_worker_does_not_delay_the_empty_outputs_of_others` is expected to fail.
 
 The fix does not cover empty outputs: with them, 5 of 5 jobs of real processes still stalled for the drain timeout. The state machine's test with an empty bundle passes, so it does not show that case.
+
+All of these are [fixed since](first-commit-only-voter.md), and the holder no longer commits unchecked.

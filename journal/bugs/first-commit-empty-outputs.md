@@ -23,9 +23,20 @@ If none finds a row, only that bundle is released. Otherwise an election on thos
 That is a known issue, and nothing was built for it. Running all inputs of such a bundle would fix it, at the cost above for short inputs too. So would retracting the empty outputs of a worker that is excluded later, which needs a durable record of their producers.
 With over 7 workers, the voters are a sample too, and all of them may differ.
 
-## The cases of one voter remain
+## Every input is confirmed
 
-A differing worker can still [write a new table alone](first-commit-check.md). Nothing was built for them this time.
+The sample of 4 inputs is gone. Each voter runs all inputs of the bundle, in groups that double, so a table's first row ends the work early. Inputs that fail on a voter run again after the others.
+A voter that is outvoted, cannot run two groups in a row, or returns no call for 15 s and three mean calls, gets a substitute among the same 7 workers.
+With every 10th input having a row and one of three workers differing, 3 of 3 jobs of real processes have 20 of 20 rows; they had 14 to 16.
+
+**Cost.** Until a table's first row, each input runs twice with 2 or 3 workers, and 4 times with 6 or more. If the stages have different workers, each vote runs it once for each such set.
+A job that has no row at all pays that throughout: 60 inputs behind `max_concurrency=1` took 30 s for 12 s of calls.
+
+**Open.** A stage's only worker in a job, or its only holder of `max_concurrency`, confirms its own empty outputs. A vote for each such bundle would move the share, or a borrowed worker, and load a model, again and again until the first row.
+
+## The cases of one voter
+
+A differing worker can still [write a new table alone](first-commit-check.md). The last two are [fixed since](first-commit-only-voter.md).
 
 | The other workers | Why |
 |---|---|

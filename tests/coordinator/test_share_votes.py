@@ -98,3 +98,16 @@ def test_draining_holder_of_the_only_share_exits_at_once_and_commits_no_row(row)
 
     assert cluster.take_messages("x", control.AllowExit)
     assert row is None or not cluster.table.outputs
+
+
+@pytest.mark.xfail(strict=True, reason="no share moves for an empty bundle", raises=AssertionError)
+def test_holder_of_the_only_share_commits_no_empty_output_for_an_input_with_rows():
+    cluster = start_job("xab", 1)
+    cluster.compute_row = lambda request, _: (
+        None if request.options.hosts[2].worker_id == "x" else STORED_ROW
+    )
+
+    cluster.finish_input("x", row=None)
+    cluster.run_workers(30)
+
+    assert not cluster.table.outputs
