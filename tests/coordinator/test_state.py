@@ -226,3 +226,19 @@ def test_interrupted_first_takeover_reports_no_missing_index(tmp_path, open_stat
             first.take_over()
 
         assert take_over(open_state, directory).read_values() == {KEY: b"new"}
+
+
+@pytest.mark.parametrize("request_index", [1, 2, 3])
+def test_renewal_that_is_as_slow_as_the_standbys_writes_keeps_the_lease(
+    tmp_path, open_state, request_index
+):
+    active = take_over(open_state, tmp_path)
+    standby, store = open_state(tmp_path)
+    assert not standby.poll_vacancy(lambda: 0)
+    store.remaining_count, store.action = request_index, lambda: active.renew_lease(is_vacant=False)
+
+    assert not standby.poll_vacancy(lambda: 2 * LEASE_TIMEOUT_S)
+
+    assert not standby.poll_vacancy(lambda: 3 * LEASE_TIMEOUT_S)
+    assert standby.poll_vacancy(lambda: 4 * LEASE_TIMEOUT_S)
+    assert not (tmp_path / "terms" / "probe").exists()

@@ -3,6 +3,7 @@
     terms/TERM                 a claim, created with put-if-absent and never deleted
     terms/TERM.REVISION        an index from keys to objects; each one renews the lease
     terms/TERM.REVISION.vacant the same, but a standby should take over at once
+    terms/probe                written and deleted by a standby, to wait as long as a renewal takes
     KEY.TERM.REVISION          a value, never overwritten
 
 A coordinator first claims a term and then reads the newest index. A writer first stores an index
@@ -50,6 +51,7 @@ VALUE_DIRECTORY = "jobs"
 
 _REQUESTS_PER_RENEWAL = 3
 _TERM_DIRECTORY = "terms"
+_PROBE_PATH = f"{_TERM_DIRECTORY}/probe"
 _ENTRY_PATTERN = re.compile(rf"{_TERM_DIRECTORY}/(\d+)(?:\.(\d+)(\.vacant)?)?")
 _VALUE_PATTERN = re.compile(rf"{VALUE_DIRECTORY}/\d+\.[a-z]+\d*(?:\.(\d+)\.\d+)?")
 
@@ -107,6 +109,7 @@ class FencedState:
         self._obsolete_paths: list[str] = []
         # What a standby saw last, and since when.
         self._observed: _Entry | None = None
+        self._expired: _Entry | None = None
         self._observed_since_s = self._slowest_poll_s = 0.0
         self._was_last_poll_slow = False
         self._reported_release = ""
@@ -143,8 +146,23 @@ class FencedState:
         timeout_s = LEASE_TIMEOUT_S + _REQUESTS_PER_RENEWAL * self._slowest_poll_s
         if newest is None:
             return True
-        is_vacant = newest.is_vacant or start_s >= self._observed_since_s + timeout_s
+        has_expired = start_s >= self._observed_since_s + timeout_s
+        is_vacant = newest.is_vacant or (has_expired and self._confirm_expiry(newest))
         return is_vacant and self._can_resume_jobs()
+
+    def _confirm_expiry(self, newest: _Entry) -> bool:
+        """Make the writes of a renewal, which may be slow, and then look for the holder's again."""
+        if self._expired != newest:
+            try:
+                self._store.put(_PROBE_PATH, b"")
+                self._store.delete([_PROBE_PATH])
+                if max(self._list_entries(newest.term), default=None) != newest:
+                    return False
+            except StoreUnavailableError:
+                self._observed = None  # The holder may be unable to renew too.
+                return False
+            self._expired = newest
+        return True
 
     def _can_resume_jobs(self) -> bool:
         """Return False if a later release has written what this one may misread, or on an error."""
