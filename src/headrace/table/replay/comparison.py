@@ -12,6 +12,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from headrace.protocol.messages.outcome import ROW_COUNT_PATH
+from headrace.table.replay.large_values import (
+    MAX_FINITE_MAGNITUDE,
+    FieldPath,
+    FieldSummary,
+    Summaries,
+)
 from headrace.table.writing.stored_files import remove_ownership
 
 # The norm of the difference between two float columns, relative to their norm, up to which they
@@ -27,15 +33,14 @@ _MAX_JOB_AGE_S = 86_400
 # The error of single precision, which is accepted whatever the spread.
 _MIN_TOLERANCE = 2e-7
 
-# The name of a column, followed by the names of nested fields.
-FieldPath = tuple[str, ...]
-
 
 class Output(NamedTuple):
     """The number of rows of one input, and some or all of those rows."""
 
     row_count: int
     rows: pa.Table
+    # Of the large values, which are null in `rows`.
+    summaries: Summaries = {}  # noqa: RUF012
 
 
 class _Distance(NamedTuple):
@@ -56,12 +61,14 @@ def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dic
     # With the id of each input.
     distances: dict[FieldPath, list[tuple[_Distance, str]]] = defaultdict(list)
     for input_id in filter(old.__contains__, new):
-        (old_count, old_rows), (new_count, new_rows) = old[input_id], new[input_id]
+        (old_count, old_rows, _), (new_count, new_rows, _) = old[input_id], new[input_id]
         if old_count != new_count:
             text = f"input {input_id!r} has {new_count} rows, not {old_count}"
             differences[ROW_COUNT_PATH] = text
         if old_count and new_count:
             for path, distance in _measure_distances(*_align_rows(old_rows, new_rows), ()):
+                distances[path].append((distance, input_id))
+            for path, distance in _measure_summaries(old[input_id], new[input_id]):
                 distances[path].append((distance, input_id))
     for path, items in distances.items():
         if description := _describe_distances(items):
@@ -76,6 +83,8 @@ def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dic
 
 
 def _has_values(output: Output, name: str) -> bool:
+    if any(path[0] == name for _, path in output.summaries):
+        return True
     return name in output.rows.column_names and output.rows[name].null_count < len(output.rows)
 
 
@@ -162,6 +171,23 @@ def _measure_distances(
         yield path, _Distance(sum(not _are_equal(*pair) for pair in pairs))
 
 
+def _measure_summaries(old: Output, new: Output) -> Iterator[tuple[FieldPath, _Distance]]:
+    for key in sorted(old.summaries.keys() | new.summaries.keys()):
+        if all(key[0] in output.rows["row_index"].to_numpy() for output in (old, new)):
+            yield key[1], _measure_summary_distance(old.summaries.get(key), new.summaries.get(key))
+
+
+def _measure_summary_distance(old: FieldSummary | None, new: FieldSummary | None) -> _Distance:
+    if old is None or new is None or (old.digest, len(old.sample)) != (new.digest, len(new.sample)):
+        return _Distance(1)
+    if (old.integer_digest and new.integer_digest) or not len(old.sample):
+        return _Distance(int(old.integer_digest != new.integer_digest))
+    sketched = _measure_float_distance(pa.array(old.sketch), pa.array(new.sketch))
+    return _measure_float_distance(pa.array(old.sample), pa.array(new.sample))._replace(
+        squared_error=sketched.squared_error, squared_norm=sketched.squared_norm
+    )
+
+
 def _are_equal(old: object, new: object) -> bool:
     if isinstance(old, bytes) and isinstance(new, bytes):
         old, new = old.decode("latin-1"), new.decode("latin-1")
@@ -176,8 +202,7 @@ def _is_number(data_type: pa.DataType) -> bool:
 
 def _measure_float_distance(old: pa.Array, new: pa.Array) -> _Distance:
     values = np.array([old.to_numpy(), new.to_numpy()], np.float64)
-    # Beyond this magnitude, squares overflow. Such values, like NaN, must be equal.
-    is_finite = (np.abs(values) < 1e100).all(axis=0)
+    is_finite = (np.abs(values) < MAX_FINITE_MAGNITUDE).all(axis=0)
     finite, others = values[:, is_finite], values[:, ~is_finite]
     is_unequal = (others[0] != others[1]) & ~np.isnan(others).all(axis=0)
     return _Distance(

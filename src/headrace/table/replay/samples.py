@@ -6,6 +6,7 @@ import threading
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
 from itertools import chain as chain_iterables
@@ -28,6 +29,7 @@ from headrace.table.reading.data_files import (
     Opener,
     build_file_schema,
     conform_rows,
+    estimate_decoded_bytes,
     iterate_input_rows,
     iterate_rows,
     match_rows,
@@ -35,6 +37,7 @@ from headrace.table.reading.data_files import (
     open_file,
 )
 from headrace.table.replay.comparison import Output
+from headrace.table.replay.large_values import Summaries, extract_large_values
 from headrace.units import MIB
 
 SAMPLE_COUNT = 16
@@ -47,6 +50,8 @@ MAX_CONCURRENT_READS = 4
 # Held to decode or compare rows, never for a request. Each thread that waits for the GIL instead
 # would preempt the coordinator's event loop once per switch interval.
 COMPUTE_LOCK = threading.Lock()
+# Held to decode rows above `_MAX_COMPARED_BYTES`, each of which takes several times its size.
+_LARGE_ROW_LOCK = threading.Lock()
 
 
 class _StoredOutput(NamedTuple):
@@ -172,7 +177,7 @@ def _decode_output(
 ) -> Output:
     id_array, row_count, size_bytes = pa.array([input_id]), 0, 0
     tables: list[pa.Table] = []
-    read_count = 0
+    read_count, summaries = 0, Summaries()
     is_replay = bool(files.file_digests)  # Its files have no rows of other inputs.
     for path, opener in openers:
         with open_file(store, path, opener=opener) as file:
@@ -182,17 +187,29 @@ def _decode_output(
                 row_count += int(match_rows(file, id_array).sum())
             if not files.schema or read_count == row_count or size_bytes > _MAX_COMPARED_BYTES:
                 continue
-            for rows in (
+            batches = (
                 _iterate_all_rows(file, files.schema)
                 if is_replay
                 else iterate_input_rows(file, id_array, files.schema)
-            ):
-                # The copy releases the rows of other inputs that were read with these.
-                tables.append(rows.sort_by("row_index"))
-                size_bytes, read_count = size_bytes + tables[-1].nbytes, read_count + len(rows)
-                if size_bytes > _MAX_COMPARED_BYTES or read_count == row_count:
-                    break
-    return Output(row_count, pa.concat_tables(tables)) if tables else Output(0, pa.table({}))
+            )
+            with _LARGE_ROW_LOCK if _has_large_rows(file) else nullcontext():
+                for rows in batches:
+                    size_bytes, read_count = size_bytes + rows.nbytes, read_count + len(rows)
+                    rows, new_summaries = extract_large_values(rows)
+                    summaries |= new_summaries
+                    # The copy releases the rows of other inputs that were read with these.
+                    tables.append(rows.sort_by("row_index"))
+                    if size_bytes > _MAX_COMPARED_BYTES or read_count == row_count:
+                        break
+                del batches  # It refers to the last batch.
+    if not tables:
+        return Output(0, pa.table({}))
+    return Output(row_count, pa.concat_tables(tables, promote_options="default"), summaries)
+
+
+def _has_large_rows(file: DataFileReader) -> bool:
+    groups = map(file.metadata.row_group, range(file.num_row_groups))
+    return any(estimate_decoded_bytes(g) > _MAX_COMPARED_BYTES * g.num_rows for g in groups)
 
 
 def _iterate_all_rows(file: DataFileReader, schema: str) -> Iterator[pa.Table]:
