@@ -125,7 +125,6 @@ class Admissions:
 
     def advance(self) -> None:
         for checks in self.checks.values():
-            checks.is_commit_blocked = self.is_awaited
             checks.advance()
         if self._is_tick_due or self.is_awaited:
             self._is_tick_due = False

@@ -153,6 +153,15 @@ class Probation:
         self.workers[spec.worker_id] = self._producers[probation_id] = producer
         self._is_due = True
 
+    def has_reported(self, worker_id: str, start_s: float, *, needs_rows: bool) -> bool:
+        """Return whether a report of the worker's output has been held after `start_s`."""
+        producer = self.workers.get(worker_id)
+        keys = self._keys_by_producer.get(producer.probation_id, ()) if producer else ()
+        items = filter(None, map(self._held.get, keys))
+        return any(
+            i.start_s > start_s and not (needs_rows and _is_empty_bundle(i.report)) for i in items
+        )
+
     def awaits_comparison(self, worker_id: str) -> bool:
         """Return whether the worker is on probation, and can be compared with another."""
         producer = self.workers.get(worker_id)

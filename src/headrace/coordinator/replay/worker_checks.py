@@ -30,7 +30,7 @@ from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages.control import CHECKED_ROW_COUNT
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.messages.job import WorkerSpec
 
 # A check whose first inputs differ runs more of them, to tell a difference from noise.
@@ -76,10 +76,12 @@ class _Candidate:
     unserved_count: int = 0
     # The same for the trial of `verdict`.
     verdict_unserved_count: int = 0
-    # If its sample has failed: `RecentOutputs.commit_count` at that time.
-    failed_commit_count: int | None = None
+    # When its sample first failed.
     failure_s: float = math.inf
-    awaits_commit: bool = False
+    # Set while its next trial waits for a report of its own: whether that must have rows.
+    awaits_rows: bool | None = None
+    # Such a report has shown that its stages work.
+    has_worked: bool = False
 
 
 class CheckResult(NamedTuple):
@@ -87,7 +89,7 @@ class CheckResult(NamedTuple):
     unchecked_indexes: frozenset[int] = frozenset()
     # The worker computes values for the table, but nothing could be compared.
     is_unchecked: bool = False
-    # No rows exist to compare with yet, so it is admitted on probation.
+    # No rows can be compared yet, so it is admitted on probation.
     is_unmatched: bool = False
 
 
@@ -100,7 +102,6 @@ class WorkerChecks:
         restart_worker: Called with a worker whose probation has failed, and the time.
 
     Attributes:
-        is_commit_blocked: The caller sets it while the run is paused, so that no commit will come.
         notice: Set once a worker was admitted without a comparison, although the table has rows.
         fault: Set if all workers of a stage differ. The job must fail with this message.
         missing_voter_counts: By stage index, while the job borrows workers because its own differ:
@@ -123,7 +124,6 @@ class WorkerChecks:
         restart_worker: Callable[[WorkerSpec, float], None],
     ) -> None:
         self.notice = self.fault = ""
-        self.is_commit_blocked = False
         self.missing_voter_counts: dict[int, int] = {}
         self.differing_ids: set[str] = set()
         self.recent_outputs = RecentOutputs()
@@ -383,17 +383,21 @@ class WorkerChecks:
     def _is_trial_due(self, candidate: _Candidate, unserved_count: int) -> bool:
         if candidate.verdict and unserved_count < candidate.unserved_count:
             return True  # An admitted worker can now help or arbitrate.
-        if candidate.awaits_commit and (
-            self.is_commit_blocked
-            or unserved_count
-            or self.recent_outputs.commit_count != candidate.failed_commit_count
-            or (
-                self._context.time_s >= candidate.failure_s + MIN_OUTAGE_TIMEOUT_S
-                and self._membership.scan_workers((self, "held"), self.probation.holds_all_inputs)
-            )
-        ):
-            candidate.awaits_commit, candidate.next_trial_s = False, -math.inf
+        if candidate.awaits_rows is not None and self._has_worked(candidate):
+            candidate.awaits_rows, candidate.has_worked = None, True
+            candidate.next_trial_s = -math.inf
         return self._context.time_s >= candidate.next_trial_s
+
+    def _has_worked(self, candidate: _Candidate) -> bool:
+        """If all inputs are held, no further report can come. Only an outage is then awaited."""
+        worker_id, needs_rows = candidate.spec.worker_id, bool(candidate.awaits_rows)
+        return self.probation.has_reported(
+            worker_id, candidate.failure_s, needs_rows=needs_rows
+        ) or (
+            not needs_rows
+            and self._context.time_s >= candidate.failure_s + MIN_OUTAGE_TIMEOUT_S
+            and self._membership.scan_workers((self, "held"), self.probation.holds_all_inputs)
+        )
 
     def _start_trial(self, candidate: _Candidate) -> None:
         context, worker_id = self._context, candidate.spec.worker_id
@@ -436,7 +440,7 @@ class WorkerChecks:
             offset = turn_count * MAX_FIRST_GROUP_COUNT % len(positions)
             positions = positions[offset:] + positions[:offset]
             positions = sample.order_positions(positions, prefers_new=True)
-            has_failed = candidate.failed_commit_count is not None
+            has_failed = candidate.failure_s < math.inf
             first_count = sample.count_first_group(positions, CHECKED_ROW_COUNT)
             trial = Trial(
                 context=context,
@@ -490,19 +494,29 @@ class WorkerChecks:
             candidate.lost_route = verdict.route if verdict.kind == "lost" else None
         elif verdict.kind == "different":
             self._record_difference(candidate, verdict)
-        elif candidate.failed_commit_count is None:
-            # An outage must not switch the check off, so the last trial awaits the job's next rows.
-            sample = candidate.sample
-            candidate.awaits_commit = bool(sample and (sample.files or sample.has_matched))
-            if candidate.spec.worker_id in self.probation.workers and verdict.failure:
-                # It may be holding that commit, and no outage explains a lack of memory.
-                candidate.awaits_commit &= verdict.failure.kind != "oversized"
-            candidate.failed_commit_count = self.recent_outputs.commit_count
-            candidate.failure_s = time_s
-            candidate.next_trial_s = time_s + ROW_TIMEOUT_S * candidate.awaits_commit
-            self._due_ids.add(candidate.spec.worker_id)
         else:
-            failure = verdict.failure
+            self._handle_failure(candidate, candidate.sample, verdict.failure)
+
+    def _handle_failure(
+        self, candidate: _Candidate, sample: Sample, failure: Failure | None
+    ) -> None:
+        """Only a failure after the worker's own output exempts it, since no outage explains that."""
+        worker_id, time_s = candidate.spec.worker_id, self._context.time_s
+        is_first = candidate.failure_s == math.inf
+        candidate.failure_s = min(candidate.failure_s, time_s)
+        is_refused = candidate.verdict or self._must_match(candidate)
+        is_oversized = failure and failure.kind == "oversized"
+        if (sample.files or sample.has_matched) and not (
+            is_refused or is_oversized or candidate.has_worked
+        ):
+            candidate.awaits_rows = bool(failure and failure.may_be_outage)
+            candidate.next_trial_s = time_s + ROW_TIMEOUT_S
+            if worker_id not in self.probation.workers:
+                self._finish_check(candidate, CheckResult(is_unmatched=True))
+        elif is_first:
+            candidate.next_trial_s = time_s
+            self._due_ids.add(worker_id)
+        else:
             reason = failure and f"stage {failure.stage!r} raised {failure.format_error()}"
             self._skip_check(candidate, reason or "the inputs gave no rows")
 
