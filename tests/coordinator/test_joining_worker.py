@@ -111,7 +111,8 @@ def test_short_outage_does_not_switch_the_check_off():
 
     cluster.run_workers(70)
 
-    assert not cluster.is_admitted("b")
+    admissions = [item.admission for item in cluster.take_messages("b", control.AdmitWorker)]
+    assert all(item.unmatched_mask for item in admissions)
     assert cluster.get_fault("b")
 
 
