@@ -1,0 +1,59 @@
+"""No outage exempts a joining worker from its check, and no failing sample stalls a job."""
+
+import pytest
+
+from headrace.protocol.messages.failure import Failure
+from tests.coordinator.test_first_commit import OUTAGE, Cluster
+
+ERROR = Failure(stage="embed", error_type="RuntimeError", message="")
+
+
+def start_job_with_failing_checks(failure, worker_id, *, has_other_worker):
+    cluster = Cluster().start_first_job("a")
+    cluster.finish_inputs("a")
+    cluster.compute_row = lambda *_: failure
+    cluster.connect_worker(worker_id)
+    cluster.run_workers(3)
+    if has_other_worker:
+        cluster.finish_inputs("a")  # It was computed before the outage.
+    else:
+        cluster.disconnect_worker("a")
+    return cluster
+
+
+@pytest.mark.parametrize("has_other_worker", [False, True])
+@pytest.mark.parametrize("failure", [OUTAGE, ERROR])
+@pytest.mark.parametrize("duration_s", [10, 400])
+def test_differing_worker_that_joins_in_an_outage_commits_no_row(
+    failure, duration_s, has_other_worker
+):
+    cluster = start_job_with_failing_checks(failure, "x", has_other_worker=has_other_worker)
+    cluster.run_workers(duration_s)
+    del cluster.compute_row
+
+    positions = cluster.finish_inputs("x")
+    cluster.run_workers(30)
+
+    assert positions["x"] not in cluster.table.outputs
+    assert cluster.list_excluded_ids() == ["x"]
+
+
+def test_output_without_rows_does_not_show_the_end_of_an_outage():
+    cluster = start_job_with_failing_checks(OUTAGE, "x", has_other_worker=True)
+
+    cluster.finish_input("x", row=None)
+    cluster.run_workers(30)
+
+    assert (len(cluster.table.outputs), cluster.get_status().unchecked_worker_count) == (2, 1)
+
+
+@pytest.mark.parametrize("has_other_worker", [False, True])
+@pytest.mark.parametrize("failure", [OUTAGE, ERROR])
+def test_worker_that_cannot_run_the_sample_commits_after_its_own_rows(failure, has_other_worker):
+    cluster = start_job_with_failing_checks(failure, "b", has_other_worker=has_other_worker)
+
+    positions = cluster.finish_inputs("b")
+    cluster.run_workers(5)
+
+    assert positions["b"] in cluster.table.outputs
+    assert cluster.get_status().unchecked_worker_count == 2
