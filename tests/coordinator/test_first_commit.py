@@ -812,3 +812,30 @@ def test_worker_whose_check_has_failed_awaits_no_commit_that_it_holds(worker_id)
 
     assert list(cluster.table.outputs) == [0] * (worker_id == "c")
     assert cluster.list_excluded_ids() == ["x"] * (worker_id == "x")
+
+
+@pytest.mark.parametrize(
+    ("draining_ids", "returning_ids"), [("abx", "abx"), ("ab", "abx"), ("abx", "x")]
+)
+def test_new_coordinator_takes_no_worker_for_alone_beside_draining_ones_that_have_matched(
+    draining_ids, returning_ids
+):
+    cluster = Cluster().start_first_job("abx")
+    cluster.hanging_ids.add("x")
+    cluster.request_lease("x", 1)
+    cluster.report_first_rows("a")
+    cluster.run_workers(2 * HISTORY_SAVE_INTERVAL_S)
+    assert [bool(cluster.get_admission(key).unmatched_mask) for key in "abx"] == [0, 0, 1]
+
+    cluster.restart_coordinator()
+    cluster.hanging_ids.clear()
+    cluster.canaries.clear()
+    for worker_id in returning_ids:
+        cluster.reconnect_worker(worker_id)
+    cluster.run_workers(1)
+    for worker_id in sorted(set(draining_ids) & set(returning_ids)):
+        cluster.send_message(worker_id, control.AnnounceDrain(RUN_ID))
+    cluster.finish_inputs("x")
+    cluster.run_workers(30)
+
+    assert not cluster.table.outputs

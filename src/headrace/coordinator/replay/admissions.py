@@ -176,7 +176,7 @@ class Admissions:
             if admission.unmatched_mask >> index & 1:
                 checks.probation.add_worker(spec, admission.probation_id, is_resumed=is_resumed)
             else:
-                checks.probation.record_match(admission.probation_id)
+                checks.probation.add_matched_worker(spec, admission.probation_id)
         return admission
 
     def _finish_probation(self, table_index: int, worker_id: str, result: CheckResult) -> None:

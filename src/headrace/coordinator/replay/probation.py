@@ -8,11 +8,12 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
+from itertools import chain, product
 from typing import Literal, NamedTuple, TypeGuard
 
 from pyroaring import BitMap
 
+from headrace.coordinator.history import EventHistory
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.ballot import Ballot
 from headrace.coordinator.replay.election import MAX_VOTER_COUNT, Election, ElectionResult
@@ -72,6 +73,7 @@ class Probation:
         context: TrialContext,
         limits: CallLimits,
         electorate: Electorate,
+        history: EventHistory,
         recent_outputs: RecentOutputs,
         outstanding: BitMap,
         *,
@@ -89,6 +91,11 @@ class Probation:
         self._context = context
         self._limits = limits
         self._electorate = electorate
+        self._history = history
+        # An earlier run's workers that have not returned. Any may have run any stage.
+        self._earlier_ids = {record.worker_id for record, _ in history.list_expected_workers()}
+        # By worker id: those that have matched in an earlier run, whose election is forgotten.
+        self._matched_specs: dict[str, WorkerSpec] = {}
         self._recent_outputs = recent_outputs
         self._outstanding = outstanding
         self._max_row_count = max_row_count
@@ -141,6 +148,7 @@ class Probation:
 
     def add_worker(self, spec: WorkerSpec, probation_id: int, *, is_resumed: bool) -> None:
         """With `is_resumed`, the worker may have had any share under an earlier connection."""
+        self._earlier_ids.discard(spec.worker_id)
         if probation_id in self._matched_ids:
             return
         stages = self._membership.stages
@@ -152,6 +160,12 @@ class Probation:
         producer = _Producer(spec, probation_id, indexes)
         self.workers[spec.worker_id] = self._producers[probation_id] = producer
         self._is_due = True
+
+    def add_matched_worker(self, spec: WorkerSpec, probation_id: int) -> None:
+        self._earlier_ids.discard(spec.worker_id)
+        if self.is_undecided:
+            self._matched_specs[spec.worker_id] = spec
+        self.record_match(probation_id)
 
     def has_reported(self, worker_id: str, start_s: float, *, needs_rows: bool) -> bool:
         """Return whether a report of the worker's output has been held after `start_s`."""
@@ -391,10 +405,15 @@ class Probation:
                 return False
         if self._awaits_voters(producer.stage_indexes):
             return False
-        return is_present or not any(
-            other.spec.worker_id != worker_id and other.stage_indexes & producer.stage_indexes
-            for other in self._producers.values()
-        )
+        rival_ids = (key for index in producer.stage_indexes for key in self._list_past_ids(index))
+        return is_present or all(key == worker_id for key in rival_ids)
+
+    def _list_past_ids(self, index: int) -> Iterator[str]:
+        """Return the workers that may have run the stage so far, also in an earlier run."""
+        producers, stage = self._producers.values(), self._membership.stages[index]
+        yield from (item.spec.worker_id for item in producers if index in item.stage_indexes)
+        yield from (key for key, spec in self._matched_specs.items() if spec.can_run(stage))
+        yield from self._earlier_ids
 
     def _blocks_voters(self, producer: _Producer) -> bool:
         """Return whether it drains, and a stage's other workers get no share before its exit."""
@@ -418,17 +437,22 @@ class Probation:
             draining_ids = membership.draining_by_stage[index]
             if not draining_ids or membership.workers_by_stage[index]:
                 continue
-            producers = self._producers.values()
-            voter_ids = {item.spec.worker_id for item in producers if index in item.stage_indexes}
-            voter_count = min(len(voter_ids), MAX_VOTER_COUNT)
+            voter_count = min(len(set(self._list_past_ids(index))), MAX_VOTER_COUNT)
             agreeing_ids = draining_ids if routes is None else {route[index] for route in routes}
             if voter_count > 1 and 2 * len(agreeing_ids) <= voter_count:
                 return False
         return True
 
     def _awaits_voters(self, indexes: Iterable[int]) -> bool:
-        """Return whether an earlier coordinator's workers may yet rejoin one of these stages."""
+        """Return whether an earlier coordinator's workers may yet rejoin one of these stages.
+
+        The same holds if those that have matched all drain, and so may yet commit but cannot vote.
+        """
         stages, count_voters = self._membership.stages, self._electorate.count_outside_voters
+        if self._matched_specs and self._matched_specs.keys().isdisjoint(self._membership.workers):
+            specs = filter(None, map(self._matched_specs.get, self._history.list_active_workers()))
+            if any(spec.can_run(stages[index]) for spec, index in product(specs, indexes)):
+                return True
         return self._context.hosts.expects_reconnections(self._context.time_s) and any(
             count_voters(stages[index]).unassigned_count for index in indexes
         )

@@ -131,6 +131,7 @@ class WorkerChecks:
             context,
             limits,
             job.electorate,
+            job.history,
             self.recent_outputs,
             outstanding,
             max_row_count=CHECKED_ROW_COUNT,
@@ -500,7 +501,7 @@ class WorkerChecks:
     def _handle_failure(
         self, candidate: _Candidate, sample: Sample, failure: Failure | None
     ) -> None:
-        """Only a failure after the worker's own output exempts it, since no outage explains that."""
+        """Only a failure after the worker's own output exempts it. No outage explains that."""
         worker_id, time_s = candidate.spec.worker_id, self._context.time_s
         is_first = candidate.failure_s == math.inf
         candidate.failure_s = min(candidate.failure_s, time_s)
