@@ -362,3 +362,16 @@ def test_size_that_only_a_packet_has_is_found(container_format, codec):
     frame = next(VideoDecoder()({"data": data}))["frame"]
     assert (row["height"], row["width"], row["fps"], row["duration_s"]) == (*frame.shape[:2], 25, 8)
     assert sum(stored.read_sizes) < 150_000 < len(data)
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "mov", "matroska", "nut", "asf", "flv"])
+@pytest.mark.parametrize("start_index", [0, 25, 750])
+def test_duration_omits_the_time_before_the_first_frame(container_format, start_index):
+    data = encode_video(
+        build_noise(50),
+        container_format=container_format,
+        timestamps=range(start_index, start_index + 50),
+        codec_attributes={"max_b_frames": 0},
+    )
+
+    assert probe_file(data)["duration_s"] == pytest.approx(2, abs=0.05)

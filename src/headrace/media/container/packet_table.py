@@ -156,6 +156,8 @@ def scan_packets(
             headers = parameters.inspect_packet(packet)
             if packet.pts is None or not parameters.has_independent_keyframes:
                 return None
+            if not parameters.has_one_frame_per_packet:
+                return None
             if may_drop_pictures and not count_order.check_picture(
                 packet.pts, packet.is_keyframe, headers
             ):

@@ -250,6 +250,11 @@ class StreamDecoder:
         slice_type = None
         if packet is not None and self._source.follows_jump(self._packet_count):
             yield from self._drain_decoder()
+        if packet is not None and self._parser.has_only_metadata(memoryview(packet)):
+            with av.logging.Capture():  # The H.264 decoder reads it, and then raises an error.
+                frames, _ = self._call_decoder(packet)
+            yield from self._check_frames(None, frames, None, [])
+            return
         if packet is not None:
             self._output_order.add_packet(packet)
         if packet is not None and self._is_video and self.is_marked_keyframe(packet):

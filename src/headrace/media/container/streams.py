@@ -184,6 +184,10 @@ def open_measured_stream(
                 container.close()
                 with av.logging.Capture() as open_log:
                     container = _open_container(view, _PROBE_OPTIONS, None, **demuxer_options)
+        if kind == "video" and _has_delayed_flags(container):
+            container.close()
+            with av.logging.Capture():
+                container = _open_container(view, options, None, fflags="-genpts+noparse")
         with container:
             if (stream := select_stream(file, container, kind)) is None:
                 yield None
@@ -198,6 +202,14 @@ def open_measured_stream(
         raise MediaError(
             f"the file is corrupt, truncated or not in a supported {kind} format: {error.strerror}"
         ) from error
+
+
+def _has_delayed_flags(container: InputContainer) -> bool:
+    """FFmpeg's MPEG-1 parser gives a packet the discard flag that an edit list sets on the next."""
+    return container.format.name.startswith("mov") and any(
+        stream.frames and stream.cctx and stream.cctx.name == "mpeg1video"
+        for stream in container.streams.video
+    )
 
 
 def get_container_ratio(stream: Any) -> Any:

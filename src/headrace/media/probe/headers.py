@@ -8,6 +8,7 @@ from typing import BinaryIO, NamedTuple
 
 from headrace.media.container.files import open_ranges
 from headrace.media.validation.declared_size import EBML_ID, iterate_boxes, read_at
+from headrace.media.validation.matroska_clusters import CLUSTER_ID, read_element_header
 from headrace.storage.reader import is_remote_file, read_without_readahead
 from headrace.units import KIB, MIB
 
@@ -25,6 +26,10 @@ _MP4_CHILDREN = {
 }
 _SEGMENT_ID, _CLUSTER_ID = b"\x18\x53\x80\x67", b"\x1f\x43\xb6\x75"
 _INFO_ID, _TRACKS_ID = b"\x15\x49\xa9\x66", b"\x16\x54\xae\x6b"
+_CLUSTER_TIME_ID, _BLOCK_ID = 0xE7, 0xA3
+# In Matroska, this muxer declares the end time as the duration.
+FFMPEG_MUXER_NAME = "Lavf"
+_MEDIA_HANDLERS = (b"vide", b"soun")
 _UNKNOWN_SIZE = b"\xff"
 
 
@@ -33,10 +38,12 @@ class Header(NamedTuple):
 
     Attributes:
         duration_s: The duration of the original, if FFmpeg would compute another from `data`.
+        start_s: The time of the first packet, if the duration of `data` counts from 0 instead.
     """
 
     data: bytes
     duration_s: float | None = None
+    start_s: float = 0.0
 
 
 def open_sparse_reader(file: BinaryIO) -> BinaryIO:
@@ -75,7 +82,8 @@ def copy_header(file: BinaryIO) -> Header | None:
             if b"mvex" in children or b"mvhd" not in children:
                 break
             data = file_type + _copy_box(file, box_type, offset, end_offset)
-            return Header(data, _parse_movie_duration(read_at(file, children[b"mvhd"], 32)))
+            delay = _measure_movie_delay(file, offset, end_offset)
+            return Header(data, _parse_movie_duration(read_at(file, children[b"mvhd"], 32), delay))
     return None
 
 
@@ -93,11 +101,29 @@ def _copy_box(file: BinaryIO, box_type: bytes, offset: int, end_offset: int) -> 
     return (8 + sum(map(len, children))).to_bytes(4) + box_type + b"".join(children)
 
 
-def _parse_movie_duration(body: bytes) -> float | None:
+def _measure_movie_delay(file: BinaryIO, offset: int, end_offset: int) -> int:
+    """Return the ticks of the empty edit before the earliest video or audio track."""
+
+    def read_box(start: int, stop: int, *path: bytes) -> bytes:
+        for name in path:
+            boxes = (box[1:] for box in iterate_boxes(file, start, stop) if box[0] == name)
+            start, stop = next(boxes, (0, 0))
+        return read_at(file, start, min(max(stop - start, 0), 24)).ljust(24, b"\0")
+
+    delays = []
+    for box_type, start, stop in iterate_boxes(file, offset, end_offset):
+        if box_type == b"trak" and read_box(start, stop, b"mdia", b"hdlr")[8:12] in _MEDIA_HANDLERS:
+            edits = read_box(start, stop, b"edts", b"elst")
+            duration, media_time = struct.unpack_from(">8xQq" if edits[0] else ">8xIi", edits)
+            delays.append(duration if media_time == -1 else 0)
+    return min(delays, default=0)
+
+
+def _parse_movie_duration(body: bytes, delay: int) -> float | None:
     """The duration in `mvhd` follows the edit lists. All of its bits are set if it is unknown."""
     layout, unknown = (">20xIQ", 2**64 - 1) if body.startswith(b"\1") else (">12xII", 2**32 - 1)
     time_scale, duration = struct.unpack_from(layout, body.ljust(32, b"\0"))
-    return duration / time_scale if time_scale and 0 < duration < unknown else None
+    return (duration - delay) / time_scale if time_scale and delay < duration < unknown else None
 
 
 def _copy_matroska_header(file: BinaryIO, file_bytes: int) -> Header | None:
@@ -107,8 +133,23 @@ def _copy_matroska_header(file: BinaryIO, file_bytes: int) -> Header | None:
             parts[element_id] = read_at(file, offset, end_offset - offset)
         if len(parts) == 3:
             segment = [_SEGMENT_ID, _UNKNOWN_SIZE, parts[_INFO_ID], parts[_TRACKS_ID]]
-            return Header(b"".join([parts[EBML_ID], *segment, _CLUSTER_ID, _UNKNOWN_SIZE]))
+            data = b"".join([parts[EBML_ID], *segment, _CLUSTER_ID, _UNKNOWN_SIZE])
+            is_from_ffmpeg = FFMPEG_MUXER_NAME.encode() in parts[_INFO_ID]
+            return Header(data, None, _read_cluster_time(file, end_offset) if is_from_ffmpeg else 0)
     return None
+
+
+def _read_cluster_time(file: BinaryIO, offset: int) -> float:
+    """Return the time of the first cluster from `offset` on. FFmpeg writes it in milliseconds."""
+    while (header := read_element_header(file, offset)) and header.element_id != _BLOCK_ID:
+        offset += header.header_bytes
+        if header.element_id == _CLUSTER_TIME_ID:
+            return int.from_bytes(read_at(file, offset, min(header.body_bytes or 0, 8))) / 1000
+        if header.id_bytes > 4:
+            break
+        if header.element_id != CLUSTER_ID:
+            offset += header.body_bytes or 0
+    return 0.0
 
 
 def _iterate_elements(file: BinaryIO, file_bytes: int) -> Iterator[tuple[bytes, int, int]]:

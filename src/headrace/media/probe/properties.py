@@ -20,12 +20,13 @@ from headrace.media.container.streams import (
     select_stream,
 )
 from headrace.media.probe.frame_rate import guess_frame_rate, measure_frame_rate
-from headrace.media.probe.headers import copy_header, open_sparse_reader
+from headrace.media.probe.headers import FFMPEG_MUXER_NAME, copy_header, open_sparse_reader
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import ASF_SIGNATURE, read_at
 
 # FFmpeg's name of the codec, by Pillow's name of the format, unless they are equal.
 _IMAGE_CODECS = {"jpeg": "mjpeg", "mpo": "mjpeg", "avif": "av1", "heif": "hevc"}
+_END_TIME_FORMATS = ("asf", "nut")
 # MP4, WAV and AIFF declare all properties outside their packets.
 _FULL_HEADER = re.compile(rb"....ftyp|.{8}(WAVE|AIF[FC])", re.DOTALL)
 
@@ -89,7 +90,8 @@ def _read_copied_header(file: BinaryIO) -> MediaProperties | None:
             properties = _describe_container(container, None, attrgetter("average_rate"))
             has_video = properties.video_codec is not None
             if (properties.width and properties.fps) if has_video else properties.audio_codec:
-                return properties._replace(duration_s=header.duration_s or properties.duration_s)
+                duration_s = header.duration_s or properties.duration_s
+                return properties._replace(duration_s=_subtract_start(duration_s, header.start_s))
     return None
 
 
@@ -109,8 +111,15 @@ def _describe_container(
     video, audio = select_stream(file, container, "video"), select_stream(file, container, "audio")
     # An estimate from the bit rate of the first packets can be wrong by any factor.
     is_known = container.duration and container.duration_estimation_method != "bitrate"
+    duration_s = (container.duration or 0) / av.time_base if is_known else None
+    muxer_name = {key.lower(): text for key, text in container.metadata.items()}.get("encoder", "")
+    format_name = container.format.name.partition(",")[0]
+    if format_name in _END_TIME_FORMATS or (
+        format_name == "matroska" and FFMPEG_MUXER_NAME in muxer_name
+    ):
+        duration_s = _subtract_start(duration_s, _find_start_time(container) if file else 0)
     properties = MediaProperties(
-        duration_s=(container.duration or 0) / av.time_base if is_known else None,
+        duration_s=duration_s,
         video_codec=_get_codec_name(video),
         audio_codec=_get_codec_name(audio),
     )
@@ -119,6 +128,17 @@ def _describe_container(
     width, height = _compute_display_size(video)
     fps = float(find_rate(video) or 0)
     return properties._replace(width=width or None, height=height or None, fps=fps or None)
+
+
+def _find_start_time(container: InputContainer) -> float:
+    if container.start_time is not None:
+        return container.start_time / av.time_base
+    packet = next(container.demux(), None)  # Video in ASF has only decoding times.
+    return float((packet.dts or 0) * (packet.time_base or 0)) if packet else 0.0
+
+
+def _subtract_start(end_s: float | None, start_s: float) -> float | None:
+    return end_s - start_s if end_s and 0 < start_s < end_s else end_s
 
 
 def _get_codec_name(stream: Any) -> str | None:

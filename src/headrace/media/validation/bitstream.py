@@ -29,6 +29,7 @@ _H264_RECORD_HEADER_BYTES, _HEVC_RECORD_HEADER_BYTES = 5, 22
 # The type and the size of a supplemental message, each a sum of bytes that ends with one below 255.
 _SEI_HEADER = re.compile(rb"(\xff*[^\xff])(\xff*[^\xff])")
 _DISPLAY_ORIENTATION = 47
+_STOP_BIT = b"\x80"
 
 
 class _Syntax(NamedTuple):
@@ -46,15 +47,32 @@ class _Syntax(NamedTuple):
     header_bytes: int = 1
     length_size_offset: int = 0
     sei_type: int | None = None
+    filler_type: int | None = None
 
 
 _MPEG_SYNTAX = _Syntax(0, 0xFF, range(0x01, 0xB0))
 _SYNTAX_BY_CODEC = {
     "h264": _Syntax(
-        0, 0x1F, range(1, 6), (7,), 8, header_bytes=1, length_size_offset=4, sei_type=6
+        0,
+        0x1F,
+        range(1, 6),
+        (7,),
+        8,
+        header_bytes=1,
+        length_size_offset=4,
+        sei_type=6,
+        filler_type=12,
     ),
     "hevc": _Syntax(
-        1, 0x3F, range(32), (32, 33), 34, header_bytes=2, length_size_offset=21, sei_type=39
+        1,
+        0x3F,
+        range(32),
+        (32, 33),
+        34,
+        header_bytes=2,
+        length_size_offset=21,
+        sei_type=39,
+        filler_type=38,
     ),
     **dict.fromkeys(MPEG2_CODECS, _MPEG_SYNTAX),
 }
@@ -105,6 +123,22 @@ class HeaderParser:
         units, slice_type, offset = self._split_units(data, syntax)
         slice_head = bytes(data[offset : offset + SLICE_HEAD_BYTES])
         return _collect_headers(PacketHeaders([], {}, slice_type, [], slice_head), units, syntax)
+
+    def has_only_metadata(self, data: PacketData) -> bool:
+        """Return whether a packet of H.264 or HEVC has no picture, and is no damaged one either."""
+        if not (syntax := self._syntax) or syntax.sei_type is None:
+            return False
+        units, slice_type, _ = self._split_units(data, syntax)
+        if slice_type is not None or not units:
+            return False
+        # A slice with a damaged type would be the last unit, so its structure must fit its type.
+        *other_types, last_type = (unit_type for unit_type, _ in units)
+        payload = _unescape_unit(units[-1][1][syntax.header_bytes :]).rstrip(b"\0")
+        if last_type == syntax.picture_type:
+            return bool(other_types) and other_types[-1] in syntax.sequence_types
+        if last_type == syntax.filler_type:
+            return payload.lstrip(b"\xff") == _STOP_BIT
+        return last_type == syntax.sei_type and _is_complete_sei(payload)
 
     def parse_record(self) -> PacketHeaders:
         """Return the parameter sets in the container's codec record."""
@@ -213,6 +247,13 @@ def _find_orientations(unit: PacketData) -> Iterator[bytes]:
         offset = match.end() + sum(match[2])
         if sum(match[1]) == _DISPLAY_ORIENTATION:
             yield payload[match.end() : offset]
+
+
+def _is_complete_sei(payload: bytes) -> bool:
+    offset = 0
+    while offset < len(payload) - 1 and (match := _SEI_HEADER.match(payload, offset)):
+        offset = match.end() + sum(match[2])
+    return offset > 0 and payload[offset:] == _STOP_BIT
 
 
 def _find_av1_sequence(data: PacketData) -> list[bytes]:

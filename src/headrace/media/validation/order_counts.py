@@ -44,6 +44,14 @@ class OrderCount(NamedTuple):
         return 0 < (other.value - self.value) % modulus < modulus // 2
 
 
+class _H264Sequence(NamedTuple):
+    has_color_plane: bool
+    frame_number_bits: int
+    # 0 if the slices have no picture order count.
+    order_bits: int
+    may_have_fields: bool
+
+
 def parse_order_count(codec_name: str, headers: PacketHeaders, sets: PacketHeaders) -> OrderCount:
     """Return the counter of the picture with `headers`, to which the parameter `sets` apply."""
     is_h264 = codec_name == "h264"
@@ -58,7 +66,15 @@ def parse_order_count(codec_name: str, headers: PacketHeaders, sets: PacketHeade
     return OrderCount(is_open, None if is_open else 0)
 
 
-def _parse_h264_count(slice_head: bytes, sequence_set: bytes, is_open: bool) -> OrderCount:
+def may_have_fields(sequence_set: bytes) -> bool:
+    """Return whether the H.264 pictures with `sequence_set` may be single fields."""
+    try:
+        return _parse_h264_sequence(sequence_set).may_have_fields
+    except LookupError:
+        return False
+
+
+def _parse_h264_sequence(sequence_set: bytes) -> _H264Sequence:
     bits, has_color_plane = BitReader(sequence_set[1:]), False
     profile = bits.read_bits(24) >> 16
     bits.skip_numbers(1)
@@ -70,17 +86,24 @@ def _parse_h264_count(slice_head: bytes, sequence_set: bytes, is_open: bool) -> 
             _skip_scaling_list(bits, (16 if index < 6 else 64) * bits.read_bits(1))
     frame_number_bits, order_type = bits.read_number() + 4, bits.read_number()
     order_bits = bits.read_number() + 4 if order_type == 0 else 0
-    header = BitReader(slice_head[1:])
-    header.skip_numbers(3)
-    header.read_bits(2 * has_color_plane)
-    frame_number = header.read_bits(frame_number_bits)
-    if not order_bits:
-        return OrderCount(is_open, frame_number, frame_number_bits)
+    if order_type == 1:
+        bits.read_bits(1)
+        bits.skip_numbers(2)
+        bits.skip_numbers(bits.read_number())
     bits.skip_numbers(1)
     bits.read_bits(1)
     bits.skip_numbers(2)
-    may_have_fields = not bits.read_bits(1)
-    if may_have_fields and header.read_bits(1):
+    return _H264Sequence(has_color_plane, frame_number_bits, order_bits, not bits.read_bits(1))
+
+
+def _parse_h264_count(slice_head: bytes, sequence_set: bytes, is_open: bool) -> OrderCount:
+    sequence, header = _parse_h264_sequence(sequence_set), BitReader(slice_head[1:])
+    header.skip_numbers(3)
+    header.read_bits(2 * sequence.has_color_plane)
+    frame_number = header.read_bits(sequence.frame_number_bits)
+    if not (order_bits := sequence.order_bits):
+        return OrderCount(is_open, frame_number, sequence.frame_number_bits)
+    if sequence.may_have_fields and header.read_bits(1):
         return OrderCount(is_open)
     header.skip_numbers(0 if is_open else 1)
     return OrderCount(is_open, header.read_bits(order_bits), order_bits, step=2)

@@ -6,8 +6,17 @@ from typing import Any
 
 import av
 
-from headrace.media.validation.bitstream import HeaderParser, PacketData, PacketHeaders
-from headrace.media.validation.order_counts import ORDER_COUNT_CODECS, OrderCount, parse_order_count
+from headrace.media.validation.bitstream import (
+    HeaderParser,
+    PacketData,
+    PacketHeaders,
+)
+from headrace.media.validation.order_counts import (
+    ORDER_COUNT_CODECS,
+    OrderCount,
+    may_have_fields,
+    parse_order_count,
+)
 
 
 class ParameterTracker:
@@ -16,10 +25,13 @@ class ParameterTracker:
     Attributes:
         has_independent_keyframes: The sequence parameters and the orientation never change, and
             each keyframe repeats the picture parameters that have changed before it.
+        has_one_frame_per_packet: No packet may be a single field, and none without a picture
+            precedes another picture.
     """
 
     def __init__(self, decoder: Any) -> None:
-        self.has_independent_keyframes = True
+        self.has_independent_keyframes = self.has_one_frame_per_packet = True
+        self._has_empty_packet = False
         self._codec_name = decoder.name
         self._parser = HeaderParser(decoder)
         self._codec_record: bytes = decoder.extradata or b""
@@ -38,6 +50,7 @@ class ParameterTracker:
     ) -> PacketHeaders:
         """Record the next packet, which starts with `data`."""
         headers = self._parser.parse_headers(data)
+        self._check_picture_count(data, headers)
         # Every plan decodes the first packet, whose sets replace those of the codec record.
         first_headers = self._first_headers = self._first_headers or headers
         if (units := headers.sequence_parameters) and first_headers.sequence_parameters:
@@ -53,6 +66,15 @@ class ParameterTracker:
         if is_keyframe and not self._changed_ids <= headers.picture_parameters.keys():
             self.has_independent_keyframes = False
         return headers
+
+    def _check_picture_count(self, data: PacketData, headers: PacketHeaders) -> None:
+        if self._first_headers is None and self._codec_name == "h264":
+            units = headers.sequence_parameters or self._record_headers.sequence_parameters
+            self.has_one_frame_per_packet = not any(map(may_have_fields, units))
+        if headers.slice_type is None:
+            self._has_empty_packet |= self._parser.has_only_metadata(data)
+        elif self._has_empty_packet:
+            self.has_one_frame_per_packet = False
 
     def parse_order_count(self, headers: PacketHeaders) -> OrderCount | None:
         """Return the counter of an inspected packet with `headers`, if the codec has one."""

@@ -22,6 +22,8 @@ _HEVC_CRA, _HEVC_LEADING_TYPES, HEVC_RASL_TYPES = 21, (6, 7, 8, 9), (8, 9)
 # The start code of an MPEG-4 picture, and the byte whose first two bits are its type.
 _MPEG4_PICTURE = re.compile(rb"\0\0\x01\xb6(.)", re.DOTALL)
 _MPEG4_I_TYPE, _MPEG4_B_TYPE = 0, 2
+# The same for MPEG-1 and MPEG-2, whose type follows the 10 bits of the temporal reference.
+_MPEG2_PICTURE, _MPEG2_B_TYPE = re.compile(rb"\0\0\x01\0.(.)", re.DOTALL), 3
 
 
 class _Mpeg4Counter:
@@ -36,8 +38,7 @@ class _Mpeg4Counter:
 
     def add_packet(self, packet: "av.Packet[Any]") -> None:
         self.has_untimed_packet |= packet.pts is None
-        header = _MPEG4_PICTURE.search(memoryview(packet))
-        picture_type = ord(header[1]) >> 6 if header else None
+        picture_type = _find_mpeg4_type(packet)
         if not (is_b_frame := picture_type == _MPEG4_B_TYPE):
             self._is_leading = picture_type == _MPEG4_I_TYPE
         if packet.size > _MAX_MARKER_BYTES and not packet.is_corrupt:
@@ -70,6 +71,8 @@ class PictureTracker:
         self._keyframe_count = 0
         # Whether the next packet can be the first HEVC keyframe or one of its leading pictures.
         self.is_at_hevc_start = codec_name == "hevc"
+        # The same for the B-pictures of MPEG-1, 2 and 4.
+        self._is_at_mpeg_start = codec_name in (*MPEG2_CODECS, MPEG4_CODEC)
         self.is_enabled = codec_name in _TRACKED_CODECS
         self._pending_pts: set[int] = set()
         # The pending keyframes without an IDR picture.
@@ -94,6 +97,10 @@ class PictureTracker:
                 return
         if self._mpeg4_counter:
             self._mpeg4_counter.add_packet(packet)
+        if self._is_at_mpeg_start and self._keyframe_count:
+            self._is_at_mpeg_start = self._is_mpeg_b_picture(packet)
+            if self._is_at_mpeg_start:
+                return
         self._counts_pictures &= slice_type != H264_NON_IDR_SLICE
         if packet.pts is None and not packet.is_corrupt and packet.size > self._max_marker_bytes:
             self._untimed_count += 1
@@ -109,6 +116,12 @@ class PictureTracker:
         has_references = self._decodes_leading_pictures and self._keyframe_count > 1
         if keyframe_pts is not None and (packet.pts >= keyframe_pts or has_references):
             self._pending_pts.add(packet.pts)
+
+    def _is_mpeg_b_picture(self, packet: "av.Packet[Any]") -> bool:
+        if self._mpeg4_counter:
+            return _find_mpeg4_type(packet) == _MPEG4_B_TYPE
+        header = _MPEG2_PICTURE.search(memoryview(packet))
+        return header is not None and ord(header[1]) >> 3 & 7 == _MPEG2_B_TYPE
 
     def discard_packet(self, packet: "av.Packet[Any]") -> None:
         """Expect no frame for `packet`, whose references a join has removed."""
@@ -130,3 +143,8 @@ class PictureTracker:
         if self._mpeg4_counter and self._mpeg4_counter.has_untimed_packet:
             return max(len(self._pending_pts), self._mpeg4_counter.count_missing_frames())
         return len(self._pending_pts) + self._counts_pictures * max(0, self._untimed_count)
+
+
+def _find_mpeg4_type(packet: "av.Packet[Any]") -> int | None:
+    header = _MPEG4_PICTURE.search(memoryview(packet))
+    return ord(header[1]) >> 6 if header else None

@@ -75,7 +75,9 @@ class FrameIndex:
             for (previous_rank, previous_count), (rank, count) in pairs
         )
 
-    def build_plan(self, selection: FrameSelection) -> DecodingPlan:
+    def build_plan(self, selection: FrameSelection, first_count: int = 1) -> DecodingPlan:
+        """The plan decodes the video's first `first_count` frames, whether selected or not."""
+        first_pts = self._pts[:first_count].copy()
         table, frames = self.table, self._select_frames(selection)
         units, cut_pts = self._build_units(frames), None
         last_index = int(np.searchsorted(self._pts, table.pts[-1]))
@@ -88,7 +90,7 @@ class FrameIndex:
         return DecodingPlan(
             table,
             self._clock,
-            PacketRun(0, int(self._packet_indices[0]) + 1, self._pts[:1].copy()),
+            PacketRun(0, int(self._packet_indices[:first_count].max()) + 1, first_pts),
             frames,
             units,
             cut_pts,

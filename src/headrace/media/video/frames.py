@@ -21,6 +21,17 @@ from headrace.media.video.tone_mapping import HDR_TRANSFERS, map_to_srgb
 MAX_SAMPLE_ASPECT_RATIO = 8
 # An odd step keeps the picture centered, and takes lines from both fields of an interlaced one.
 _FAST_LINE_STEP = 3
+_UNSPECIFIED_MATRIX, _PRIMARIES_MATRICES, _MATRIX_BY_PRIMARIES = 2, (12, 13), {1: 1, 7: 7, 9: 9}
+# A reserved value, and BT.2020 with constant luminance, which differs only in saturated colors.
+_EQUIVALENT_MATRICES = {3: _UNSPECIFIED_MATRIX, 10: 9}
+_UNSUPPORTED_MATRICES = {
+    8: "YCgCo",
+    11: "SMPTE 2085",
+    14: "ICtCp",
+    15: "IPT-C2",
+    16: "YCgCo-Re",
+    17: "YCgCo-Ro",
+}
 
 
 class FrameConverter:
@@ -67,6 +78,7 @@ class FrameConverter:
     def convert_picture(self, picture: av.VideoFrame) -> NDArray[np.uint8]:
         """Return `picture` as a contiguous array that shares no memory with the decoder."""
         (height, width), margins = self._compute_geometry(picture)
+        picture.colorspace = _select_matrix(picture)
         if self._is_h264 and picture.color_range != ColorRange.JPEG:
             picture = _remove_implied_range(picture)
         picture = _remove_margins(picture, *margins)
@@ -121,6 +133,16 @@ class FrameConverter:
                 f"the sample aspect ratio {ratio:g} exceeds the limit of {MAX_SAMPLE_ASPECT_RATIO}"
             )
         return ratio
+
+
+def _select_matrix(picture: av.VideoFrame) -> int:
+    """Return the matrix coefficients of ITU-T H.273 with which FFmpeg can convert `picture`."""
+    matrix = int(picture.colorspace)
+    if matrix in _PRIMARIES_MATRICES:
+        return _MATRIX_BY_PRIMARIES.get(picture.color_primaries, _UNSPECIFIED_MATRIX)
+    if name := _UNSUPPORTED_MATRICES.get(matrix):
+        raise MediaError(f"the video's color matrix {name} is not supported")
+    return _EQUIVALENT_MATRICES.get(matrix, matrix)
 
 
 def _remove_implied_range(picture: av.VideoFrame) -> av.VideoFrame:

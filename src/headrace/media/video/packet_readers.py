@@ -115,6 +115,8 @@ def _inspect_ranges(
         headers = parameters.inspect_data(data, is_keyframe, is_discarded)
         if not parameters.has_independent_keyframes:
             raise PlanMismatchError("a keyframe depends on earlier parameter sets", pts)
+        if not parameters.has_one_frame_per_packet:
+            raise PlanMismatchError("a packet may be a single field, or has no picture", pts)
         if (
             may_hide_reordering
             and previous_headers

@@ -67,8 +67,8 @@ class DecodingPlan(NamedTuple):
     """The selected frames of a video, or of a part of it, with their share of the packet table.
 
     Attributes:
-        first_run: The run that gives the video's first frame. That shows whether the frames are
-            counted from the right one, and gives the decoder what only that frame carries.
+        first_run: The run that gives the video's first frames. That shows whether the frames are
+            counted from the right one, and gives the decoder what only the first carries.
         cut_pts: The frame of a last packet that may be cut off, which the last unit must give.
         inspected_range: The packets that must pass inspection for the frames to be right.
         ranks: The position of each packet in the display order of the whole video.
@@ -100,8 +100,8 @@ class DecodingPlan(NamedTuple):
         bounds = np.r_[0, np.flatnonzero(starts[1:] > stops[:-1]) + 1, len(starts)]
         for first, end in itertools.pairwise(bounds):
             pts = self.frames.pts[frame_bounds[first] : frame_bounds[end]]
-            if first == 0:
-                pts = _insert_value(pts, int(self.first_run.required_pts[0]))
+            for first_pts in self.first_run.required_pts.tolist() if first == 0 else ():
+                pts = _insert_value(pts, first_pts)
             if end == len(starts) and self.cut_pts is not None:
                 pts = _insert_value(pts, self.cut_pts)
             yield PacketRun(int(starts[first]), int(stops[end - 1]), pts)

@@ -35,6 +35,7 @@ from headrace.media.container.packets import StreamDecoder
 from headrace.media.container.streams import OpenStream, open_stream
 from headrace.media.container.timestamps import StreamClock
 from headrace.media.rows import Crop, Quality, Size
+from headrace.media.validation.bitstream import MPEG2_CODECS
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import ASF_SIGNATURE, EBML_ID, read_at
 from headrace.media.validation.order_counts import ORDER_COUNT_CODECS
@@ -212,6 +213,8 @@ class VideoSampler:
         clock, is_complete = StreamClock(source), source.has_declared_size
         # `read_packets` compares the picture order counts instead.
         has_counts = source.stream.cctx.name in ORDER_COUNT_CODECS and not self.trust_index
+        # A muxer may have moved the leading pictures of a cut, which give no frames, behind it.
+        first_count = 2 if source.stream.cctx.name in MPEG2_CODECS else 1
 
         def build_plan() -> DecodingPlan:
             index = FrameIndex(table, clock, is_complete)
@@ -219,7 +222,7 @@ class VideoSampler:
                 raise PlanMismatchError("the packets do not predict the frames")
             if (table.is_scanned or not has_counts) and not index.is_continuous():
                 raise PlanMismatchError("the packets after a join give no frames")
-            return index.build_plan(self.selection)
+            return index.build_plan(self.selection, first_count)
 
         return build_plan
 

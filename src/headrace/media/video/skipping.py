@@ -109,7 +109,5 @@ class PlanDecoder:
         if picture.pts is None or is_frame_damaged(picture):
             raise PlanMismatchError("a frame has errors", self._last_pts)
         name = self._decoder.name
-        if name == "h264" and picture.interlaced_frame:
-            raise PlanMismatchError("a packet may be a single field")
         if name in MPEG_CODECS and self._decoder.has_b_frames and not self._plan.is_reordered:
             raise PlanMismatchError("the timestamps may be in decoding order")
