@@ -15,7 +15,7 @@ from headrace.coordinator.agreement import VOTE_TIMEOUT_S
 from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
-from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S, JobReplay
+from headrace.coordinator.replay.job_replay import JobReplay
 from headrace.coordinator.replay.probation import Probation
 from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.runner import TrialContext
@@ -511,7 +511,7 @@ class WorkerChecks:
             is_refused or is_oversized or candidate.has_worked
         ):
             candidate.awaits_rows = bool(failure and failure.may_be_outage)
-            candidate.next_trial_s = time_s + ROW_TIMEOUT_S
+            candidate.next_trial_s = time_s + MIN_OUTAGE_TIMEOUT_S
             if worker_id not in self.probation.workers:
                 self._finish_check(candidate, CheckResult(is_unmatched=True))
         elif is_first:
