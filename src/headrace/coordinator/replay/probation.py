@@ -5,10 +5,7 @@ and its `Admission.probation_id` follows its rows into each report of a writer.
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
-from functools import partial
-from itertools import chain, product
+from collections.abc import Callable, Iterable
 from typing import Literal, NamedTuple, TypeGuard
 
 from pyroaring import BitMap
@@ -16,19 +13,19 @@ from pyroaring import BitMap
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.replay.ballot import Ballot
-from headrace.coordinator.replay.election import MAX_VOTER_COUNT, Election, ElectionResult
+from headrace.coordinator.replay.election import Election, ElectionResult
 from headrace.coordinator.replay.empty_outputs import EmptyOutputCheck
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S
-from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.replay.samples import MAX_FIRST_GROUP_COUNT, RecentOutputs, Sample
+from headrace.coordinator.replay.voters import BORROW_TIMEOUT_S, Producer, Voters
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import Electorate
 from headrace.protocol.messages.control import ReportBundle, ReportFirstRows, ReportParts
 from headrace.protocol.messages.job import WorkerSpec
 
-# The job waits this long for a further worker after a tie, and for one of another job.
-_TIE_TIMEOUT_S, _BORROW_TIMEOUT_S = 15.0, 120.0
+# After a tie, the job waits this long for a further worker.
+_TIE_TIMEOUT_S = 15.0
 # A check may wait for a running input, and then takes as long itself.
 _BUSY_TIME_FACTOR = 3
 
@@ -45,14 +42,6 @@ class HeldReport(NamedTuple):
     worker_id: str
     report: Report
     start_s: float
-
-
-@dataclass(eq=False)
-class _Producer:
-    spec: WorkerSpec
-    probation_id: int
-    # The stages of the user that it has had a share of, and so may have run.
-    stage_indexes: set[int]
 
 
 class Probation:
@@ -87,15 +76,10 @@ class Probation:
         self._released: list[HeldReport] = []
         self._rejected: list[HeldReport] = []
         # By worker id: those on probation.
-        self.workers: dict[str, _Producer] = {}
+        self.workers: dict[str, Producer] = {}
         self._context = context
         self._limits = limits
         self._electorate = electorate
-        self._history = history
-        # An earlier run's workers that have not returned. Any may have run any stage.
-        self._earlier_ids = {record.worker_id for record, _ in history.list_expected_workers()}
-        # By worker id: those that have matched in an earlier run, whose election is forgotten.
-        self._matched_specs: dict[str, WorkerSpec] = {}
         self._recent_outputs = recent_outputs
         self._outstanding = outstanding
         self._max_row_count = max_row_count
@@ -104,7 +88,8 @@ class Probation:
         self._indexes = context.routes.user_indexes
         self._matched_ids: set[int] = set()
         # By probation id. It keeps those that have left, as long as an election may be held.
-        self._producers: dict[int, _Producer] = {}
+        self._producers: dict[int, Producer] = {}
+        self._voters = Voters(context, limits, electorate, history, self._producers)
         self._held: dict[str | int, HeldReport] = {}
         # By probation id: its keys in `_held`, and perhaps some that were removed.
         self._keys_by_producer: dict[int, list[str | int]] = {}
@@ -118,7 +103,7 @@ class Probation:
         self._timeout_s = ROW_TIMEOUT_S
         self._has_parts = any(self._membership.stages[i].is_splittable for i in self._indexes)
         self._has_held_bundle = False
-        self._tie_start_s = self._borrow_start_s = math.inf
+        self._tie_start_s = math.inf
         self._last_rows_s = self._result_s = -math.inf
         self._is_due = False
 
@@ -148,7 +133,7 @@ class Probation:
 
     def add_worker(self, spec: WorkerSpec, probation_id: int, *, is_resumed: bool) -> None:
         """With `is_resumed`, the worker may have had any share under an earlier connection."""
-        self._earlier_ids.discard(spec.worker_id)
+        self._voters.add_worker(spec, has_matched=False)
         if probation_id in self._matched_ids:
             return
         stages = self._membership.stages
@@ -157,14 +142,13 @@ class Probation:
             for index in self._indexes
             if spec.can_run(stages[index]) and (is_resumed or not stages[index].max_concurrency)
         }
-        producer = _Producer(spec, probation_id, indexes)
+        producer = Producer(spec, probation_id, indexes)
         self.workers[spec.worker_id] = self._producers[probation_id] = producer
         self._is_due = True
 
     def add_matched_worker(self, spec: WorkerSpec, probation_id: int) -> None:
-        self._earlier_ids.discard(spec.worker_id)
         if self.is_undecided:
-            self._matched_specs[spec.worker_id] = spec
+            self._voters.add_worker(spec, has_matched=True)
         self.record_match(probation_id)
 
     def has_reported(self, worker_id: str, start_s: float, *, needs_rows: bool) -> bool:
@@ -182,8 +166,8 @@ class Probation:
         if producer is None:
             return False
         return not self.is_undecided or not (
-            self._blocks_voters(producer)
-            or self._is_alone(producer, self._list_eligible_ids, is_present=True)
+            self._voters.blocks_voters(producer)
+            or self._voters.is_alone(producer, self._voters.list_eligible_ids, is_present=True)
         )
 
     def remove_worker(self, worker_id: str) -> None:
@@ -284,18 +268,18 @@ class Probation:
             self._empty_checks.clear()
         self._limits.voter_shares.pop(self._context.table_index, None)
         election = self._election
-        if election is None or self._list_borrowing_indexes(self._indexes):
+        if election is None or self._voters.list_borrowing_indexes(self._indexes):
             # The job keeps a borrowed worker while reports are held, which may ask for another.
             indexes = self.missing_voter_counts if self._held else ()
             self.missing_voter_counts = dict.fromkeys(indexes, 0)
             return None
-        if self._awaits_voters(self._indexes):
+        if self._voters.awaits_voters(self._indexes):
             return None
         result = election.advance(self._get_working_time)
         if result is None:
             self._limits.voter_shares[self._context.table_index] = election.needed_shares
         self._handle_tie(election.tie)
-        if result is None or not self._has_quorum(result.routes):
+        if result is None or not self._voters.has_quorum(result.routes):
             if election.sample.files:  # The input of a part may yet prove fatal.
                 election.prepare_checks(self.workers)
             return None
@@ -321,9 +305,9 @@ class Probation:
             if decision != "release" and self.is_undecided:
                 if _is_empty_bundle(report):
                     decision = "release" if self._confirm_empty_outputs(report) else "hold"
-                elif indexes := self._list_borrowing_indexes(self._indexes):
+                elif indexes := self._voters.list_borrowing_indexes(self._indexes):
                     if self._is_awaited(report):
-                        self._borrow_start_s = min(self._borrow_start_s, self._context.time_s)
+                        self._voters.start_borrowing()
                         self.missing_voter_counts = dict.fromkeys(indexes, 1)
                 elif decision == "hold" or not isinstance(report, ReportFirstRows):
                     # The workers that remain after a rejection could lose their next rows too.
@@ -381,118 +365,25 @@ class Probation:
         is_undecided = self.is_undecided
         decision: Literal["release", "hold"] = "release"
         is_empty = _is_empty_bundle(report)
-        list_ids = self._list_holder_ids if is_empty else self._list_eligible_ids
+        list_ids = self._voters.list_holder_ids if is_empty else self._voters.list_eligible_ids
         for probation_id in report.producer_ids - self._matched_ids:
             if (producer := self._producers.get(probation_id)) is None:
                 return "reject"
             is_present = self.workers.get(producer.spec.worker_id) is producer
             is_staying = is_present and producer.spec.worker_id not in self._membership.draining
-            is_alone = is_undecided and self._is_alone(producer, list_ids, is_present=is_staying)
-            if is_alone and (is_empty or not self._list_borrowing_indexes(producer.stage_indexes)):
+            is_alone = is_undecided and self._voters.is_alone(
+                producer, list_ids, is_present=is_staying
+            )
+            if is_alone and (
+                is_empty or not self._voters.list_borrowing_indexes(producer.stage_indexes)
+            ):
                 continue
-            if not is_present or (is_undecided and not is_empty and self._blocks_voters(producer)):
+            if not is_present or (
+                is_undecided and not is_empty and self._voters.blocks_voters(producer)
+            ):
                 return "reject"
             decision = "hold"
         return decision
-
-    def _is_alone(
-        self, producer: _Producer, list_ids: Callable[[int], Iterator[str]], *, is_present: bool
-    ) -> bool:
-        """One that leaves must never have had a rival, since that may have left first."""
-        worker_id = producer.spec.worker_id
-        for index in producer.stage_indexes:
-            if any(key != worker_id for key in list_ids(index)):
-                return False
-        if self._awaits_voters(producer.stage_indexes):
-            return False
-        rival_ids = (key for index in producer.stage_indexes for key in self._list_past_ids(index))
-        return is_present or all(key == worker_id for key in rival_ids)
-
-    def _list_past_ids(self, index: int) -> Iterator[str]:
-        """Return the workers that may have run the stage so far, also in an earlier run."""
-        producers, stage = self._producers.values(), self._membership.stages[index]
-        yield from (item.spec.worker_id for item in producers if index in item.stage_indexes)
-        yield from (key for key, spec in self._matched_specs.items() if spec.can_run(stage))
-        yield from self._earlier_ids
-
-    def _blocks_voters(self, producer: _Producer) -> bool:
-        """Return whether it drains, and a stage's other workers get no share before its exit."""
-        worker_id, membership = producer.spec.worker_id, self._membership
-        return worker_id in membership.draining and any(
-            self._limits.has_share(worker_id, index)
-            and (member_ids := membership.workers_by_stage[index])
-            and not any(self._limits.has_share(key, index) for key in member_ids)
-            for index in producer.stage_indexes
-            if membership.stages[index].max_concurrency
-        )
-
-    def _has_quorum(self, routes: list[Route] | None = None) -> bool:
-        """If all workers of a stage drain, those that have left still count as its voters.
-
-        Otherwise the order of their exits would decide. `routes` are those that agree, and None
-        stands for all remaining workers.
-        """
-        membership = self._membership
-        for index in self._indexes:
-            draining_ids = membership.draining_by_stage[index]
-            if not draining_ids or membership.workers_by_stage[index]:
-                continue
-            voter_count = min(len(set(self._list_past_ids(index))), MAX_VOTER_COUNT)
-            agreeing_ids = draining_ids if routes is None else {route[index] for route in routes}
-            if voter_count > 1 and 2 * len(agreeing_ids) <= voter_count:
-                return False
-        return True
-
-    def _awaits_voters(self, indexes: Iterable[int]) -> bool:
-        """Return whether an earlier coordinator's workers may yet rejoin one of these stages.
-
-        The same holds if those that have matched all drain, and so may yet commit but cannot vote.
-        """
-        stages, count_voters = self._membership.stages, self._electorate.count_outside_voters
-        if self._matched_specs and self._matched_specs.keys().isdisjoint(self._membership.workers):
-            specs = filter(None, map(self._matched_specs.get, self._history.list_active_workers()))
-            if any(spec.can_run(stages[index]) for spec, index in product(specs, indexes)):
-                return True
-        return self._context.hosts.expects_reconnections(self._context.time_s) and any(
-            count_voters(stages[index]).unassigned_count for index in indexes
-        )
-
-    def _list_borrowing_indexes(self, indexes: Iterable[int]) -> list[int]:
-        """Return the stages with one worker, for which the cluster has a second voter elsewhere."""
-        if self._context.time_s >= self._borrow_start_s + _BORROW_TIMEOUT_S:
-            return []
-        membership, count_voters = self._membership, self._electorate.count_outside_voters
-        return [
-            index
-            for index in indexes
-            if len(membership.workers_by_stage[index]) + len(membership.draining_by_stage[index])
-            < 2
-            and membership.scan_workers(
-                (self, "voters", index), partial(count_voters, membership.stages[index])
-            ).connected_count
-        ]
-
-    def _list_eligible_ids(self, index: int) -> Iterator[str]:
-        """Return the stage's holders, and the workers that a share can move to. Ids may repeat."""
-        limits, membership = self._limits, self._membership
-        yield from self._list_holder_ids(index)
-        if membership.stages[index].max_concurrency:
-            yield from (
-                key
-                for key in membership.workers_by_stage[index]
-                if limits.may_get_share(key, index) and not limits.has_share(key, index)
-            )
-
-    def _list_holder_ids(self, index: int) -> Iterator[str]:
-        limits, draining_ids = self._limits, self._membership.draining_by_stage[index]
-        # A draining worker keeps its share until its exit, which would wait for the successor.
-        is_share_held = any(limits.has_share(key, index) for key in draining_ids)
-        return (
-            key
-            for key in chain(self._membership.workers_by_stage[index], draining_ids)
-            if limits.has_share(key, index)
-            or (limits.awaits_share(key, index) and not is_share_held)
-        )
 
     def _record_reference(self, report: Report) -> None:
         if isinstance(report, ReportBundle) and self.is_undecided and _has_rows(report):
@@ -505,7 +396,7 @@ class Probation:
         """Return whether most workers have found no rows either."""
         bundle = report.bundle
         check = self._empty_checks.get(bundle.bundle_id)
-        if not (self._election or self._awaits_voters(self._indexes)):
+        if not (self._election or self._voters.awaits_voters(self._indexes)):
             if check is None:
                 producers = filter(None, map(self._producers.get, report.producer_ids))
                 check = self._empty_checks[bundle.bundle_id] = EmptyOutputCheck(
@@ -513,16 +404,16 @@ class Probation:
                     bundle,
                     {producer.spec.worker_id for producer in producers},
                     self._build_election,
-                    self._list_holder_ids,
+                    self._voters.list_holder_ids,
                 )
             check.advance(self._get_working_time)
             if check.disputed_positions:
                 self._start_election(Sample(list(check.disputed_positions), {}))
-        return check is not None and check.is_confirmed and self._has_quorum()
+        return check is not None and check.is_confirmed and self._voters.has_quorum()
 
     def _elect_for_report(self, report: Report) -> None:
         """An input that has finished replaces one that has not, unless that one works as well."""
-        if self._awaits_voters(self._indexes):
+        if self._voters.awaits_voters(self._indexes):
             return  # If none returns, the workers are alone and need no election.
         if (election := self._election) and (
             election.sample.files
@@ -544,7 +435,7 @@ class Probation:
 
     def _start_election(self, sample: Sample) -> Election:
         self._timeout_s, self._is_due = self._compute_timeout(), True
-        self._election = self._build_election(sample, self._indexes, self._list_eligible_ids)
+        self._election = self._build_election(sample, self._indexes, self._voters.list_eligible_ids)
         return self._election
 
     def _build_election(
@@ -587,7 +478,7 @@ class Probation:
             for index in tie[0]
             if self._electorate.count_outside_voters(stages[index]).total_count
         }
-        timeout_s = _BORROW_TIMEOUT_S if self.missing_voter_counts else _TIE_TIMEOUT_S
+        timeout_s = BORROW_TIMEOUT_S if self.missing_voter_counts else _TIE_TIMEOUT_S
         if time_s >= self._tie_start_s + timeout_s:
             self.fault = redact_and_truncate(_NO_MAJORITY.format(tie[1]))
 
