@@ -1,0 +1,16 @@
+# An outage of over two minutes switched a worker's check off
+
+**Found by** an independent test of the limits.
+
+**How it showed.** A worker with another model joined while a stage's service was down for 140 s. The job succeeded with about 3,000 of 16,000 rows wrong.
+
+**Cause.** A check that had failed was repeated after the next commit or 120 s, and a second failure exempted the worker. Neither showed that the outage had ended: a commit can hold rows from before it.
+
+**Fix.** A worker whose check fails is admitted on probation, so it works and its output is held. The check is repeated every 15 s, and at once after a report of that worker's own output.
+Only a failure after such a report exempts it. After an error that may be an outage, the report must have rows. The same job now has no wrong row.
+
+Waiting while the stage's circuit is open was not built. A circuit opens only after several failures, and never if no admitted worker remains.
+
+**Limit.** A second outage that starts between the worker's rows and its check still exempts it. So does the first one, for a worker that was on probation and had finished rows when it began.
+
+**Test.** `tests/coordinator/test_check_outages.py`.
