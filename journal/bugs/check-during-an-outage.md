@@ -12,5 +12,6 @@ Only a failure after such a report exempts it. After an error that may be an out
 Waiting while the stage's circuit is open was not built. A circuit opens only after several failures, and never if no admitted worker remains.
 
 **Limit.** A second outage that starts between the worker's rows and its check still exempts it. So does the first one, for a worker that was on probation and had finished rows when it began.
+The coordinator then gets the same messages as from a healthy worker whose sample can never run again, which must commit. The file's last two tests differ only in values that nobody has seen.
 
 **Test.** `tests/coordinator/test_check_outages.py`.

@@ -57,3 +57,15 @@ def test_worker_that_cannot_run_the_sample_commits_after_its_own_rows(failure, h
 
     assert positions["b"] in cluster.table.outputs
     assert cluster.get_status().unchecked_worker_count == 2
+
+
+@pytest.mark.xfail(
+    strict=True, reason="it looks like a sample that cannot run", raises=AssertionError
+)
+def test_outage_that_resumes_right_after_a_workers_first_rows_does_not_exempt_it():
+    cluster = start_job_with_failing_checks(OUTAGE, "x", has_other_worker=True)
+
+    positions = cluster.finish_inputs("x")
+    cluster.run_workers(60)
+
+    assert positions["x"] not in cluster.table.outputs
