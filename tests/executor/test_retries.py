@@ -205,3 +205,17 @@ def test_call_waits_for_the_next_window_after_concurrent_calls_have_used_one():
         if now_s == 7:
             first.record_success()
         assert second.plan_retry(ConnectionError()) is not None
+
+
+@pytest.mark.parametrize(("has_recovered", "expected_count"), [(False, 1), (True, 5)])
+def test_call_that_times_out_is_repeated_once_until_that_has_helped(
+    clock, has_recovered, expected_count
+):
+    budget = RetryBudget()
+    budget.buckets["TimeoutError"].has_recovered = has_recovered
+    call_retries = CallRetries(budget, has_other_rows=True)
+
+    while call_retries.plan_retry(TimeoutError(), is_timed_out=True) is not None:
+        clock.sleep(20)
+
+    assert call_retries.retry_count == expected_count

@@ -6,8 +6,10 @@ from headrace.protocol.messages.control import StartRun
 from headrace.protocol.messages.executor import RunTask, TaskDone
 from headrace.protocol.messages.job import StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.messages.segment import Segment
+from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import GIB, MIB
 from headrace.worker.context import RunContext
+from headrace.worker.events import ExecutorSample
 from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.pools.pool_set import PoolSet
 
@@ -56,3 +58,18 @@ def test_rows_do_not_wait_for_the_calls_of_a_retiring_executor(
     pool.queue.extend([Segment(2, 2, "valid", (), 1, 0, 100)])
 
     assert pool.needs_executor() == expected
+
+
+@pytest.mark.parametrize(
+    ("stack_mib", "other_mib", "expected_mib"), [(400, 0, 0), (400, 150, 150), (2100, 0, 52)]
+)
+def test_stacks_of_hanging_threads_are_no_leak_up_to_a_limit(
+    pool, stack_mib, other_mib, expected_mib
+):
+    executor, heap_bytes = pool.add_executor(), (30 + stack_mib + other_mib) * MIB
+    executor.record_task_end(30 * MIB, [])
+    sample = ExecutorSample(ExecutorStatus(), heap_bytes, "sleeping", sparse_bytes=stack_mib * MIB)
+    executor.record_sample(sample, 0.1)
+    executor.record_task_end(heap_bytes, [])
+
+    assert pool.measure_leak(executor) == expected_mib * MIB

@@ -159,7 +159,7 @@ class CallRetries:
         self._bucket: _TokenBucket | None = None
         self._start_s = self._timeout_s = self._granted_s = 0.0
 
-    def plan_retry(self, error: BaseException) -> float | None:
+    def plan_retry(self, error: BaseException, *, is_timed_out: bool = False) -> float | None:
         """Return the delay before the next try of the call, or None if it has failed for good."""
         exit_if_forked(error)
         if not may_be_transient(error) or (isinstance(error, StorageError) and error.is_exhausted):
@@ -179,7 +179,7 @@ class CallRetries:
         elapsed_s = now_s - self._start_s
         if elapsed_s < self._timeout_s:
             delay_s = self._budget.compute_delay(elapsed_s)
-        elif self.retry_count < self._count_free_retries(bucket):
+        elif self.retry_count < self._count_free_retries(bucket, is_timed_out=is_timed_out):
             delay_s = 0.0
         else:
             bucket.tokens_s = max(bucket.tokens_s - elapsed_s, _MIN_TOKENS_S)
@@ -212,12 +212,13 @@ class CallRetries:
                 self.record_success()
                 return result
 
-    def _count_free_retries(self, bucket: _TokenBucket) -> int:
+    def _count_free_retries(self, bucket: _TokenBucket, *, is_timed_out: bool) -> int:
         if self._row_count > 1:
             return 0
         if bucket.has_recovered:
             return _FREE_RETRY_COUNT
-        return _INITIAL_FREE_RETRY_COUNT * self._has_other_rows
+        # Each try of a call that always hangs delays the job's end by `timeout_s`.
+        return (1 if is_timed_out else _INITIAL_FREE_RETRY_COUNT) * self._has_other_rows
 
 
 class RetryingFunction:

@@ -383,7 +383,7 @@ class AsyncRunner:
                     has_other_rows=bool(call.segment.path),
                     attempt_id=call.segment.attempt_id,
                 )
-                if (delay_s := retries.plan_retry(cause)) is None:
+                if (delay_s := retries.plan_retry(cause, is_timed_out=call.is_timed_out)) is None:
                     raise
             while call.future and call.future.cancelling():
                 call.future.uncancel()

@@ -30,6 +30,8 @@ _MIN_DEFERRED_BYTES = 4 * MIB
 # An async stage is taken to be throttled if more than this share of this many calls were repeated.
 _THROTTLED_SHARE = 0.25
 _THROTTLING_CALL_COUNT = 32
+# About 1,000 threads. Further ones count as a leak, so that their number has a limit.
+_MAX_HANGING_STACK_BYTES = 2048 * MIB
 # A task that is older than this is asked which of its calls are left.
 _QUERY_INTERVAL_S = 0.5
 
@@ -195,7 +197,14 @@ class AsyncPool(ConcurrentPool):
             return super().needs_executor()
         heap_bytes = max(max(e.ready_heap_bytes, e.warm_heap_bytes) for e in self.executors)
         fits_twice = 2 * heap_bytes <= self.compute_max_heap()
-        return fits_twice and bool(self.queue) and not self.is_throttled
+        has_room = fits_twice and len(self.executors) < self._executor_limit.value
+        return has_room and bool(self.queue) and not self.is_throttled
+
+    def measure_leak(self, executor: ExecutorState) -> int:
+        """Untouched stacks are no leak: a new process would only start the same hanging threads."""
+        stack_bytes = min(executor.sample.sparse_bytes, _MAX_HANGING_STACK_BYTES)
+        sampled_bytes = executor.sample.heap_bytes - stack_bytes - executor.warm_heap_bytes
+        return min(executor.leaked_bytes, sampled_bytes) if stack_bytes else executor.leaked_bytes
 
     @property
     def _may_overlap(self) -> bool:

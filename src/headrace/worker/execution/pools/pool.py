@@ -401,6 +401,9 @@ class Pool(ABC):
             self.monitor.meter.forget_peak()
         return row_count > 1
 
+    def measure_leak(self, executor: ExecutorState) -> int:
+        return executor.leaked_bytes
+
     def record_eviction(self) -> None:
         """Delay the replacement of an executor for longer than it costs, with a backoff."""
         period_s = max(_MIN_RECOVERY_PERIOD_S, 2 * self.monitor.meter.start_s)

@@ -444,7 +444,7 @@ class Supervision:
         ]
         pool.monitor.finish_step(executor)
         executor.record_task_end(done.heap_bytes, large_segments)
-        if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool, task):
+        if pool.runs_user_code and pool.measure_leak(executor) > self._get_leak_limit(pool, task):
             executor.retire()
             pool.monitor.meter.forget_peak()
         self._stop_if_surplus(executor)
