@@ -65,6 +65,9 @@ The first job pays for starting children. In the last, each round of retries rep
 ## Limits
 
 A row whose call fails once in every process, while other rows pass, cannot be told from an invalid one, and its input gets an entry.
+Compare it with a stage that puts a placeholder into its cache, raises for an invalid row, and later yields the placeholder. Both raise at the row's first call in each process, give one row at every later call,
+and give equal rows for a repeated valid row. So a rule that stores the first one's rows stores the placeholder too. Accepting a used child's rows once 14 new ones had failed, and a third call agreed, did store it.
+So did 187154c, for a cache in a local module. `test_placeholder_of_an_invalid_row_is_not_stored` keeps that from returning.
 
 No rule about processes makes deduplication across inputs exact. The input that has a key first may get an entry, or be deleted or replaced, after the other input has dropped its row.
 That needs a shuffle or checkpoints of keyed state. The manual advises `DISTINCT` on the table instead.

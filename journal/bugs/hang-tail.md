@@ -31,6 +31,6 @@ They are now compared with the job's latest outcome instead of the current time.
 | Fix of 1 (chosen) | 90 s, in two runs | 16 s, measured before it |
 | Also: an attempt younger than `timeout_s` starts again instead, until timeouts prove transient (the commit "Try restarting a young async attempt") | 51 s | 33 inputs after 31 s; unfinished after 200 s in another run |
 
-Calls of a service that hang at random are far more common than inputs that always hang, so the repetitions stay.
+Calls of a service that hang at random are far more common than inputs that always hang, so [one repetition](thread-hangs.md) stays.
 
 **Test.** `tests/worker/test_stalls.py` and `tests/coordinator/test_hanging_inputs.py`.

@@ -12,5 +12,7 @@ and the call is repeated only while that is unchanged: the offset of a read-only
 
 **Limit.** A generator, a connection, or a file that the call has closed or may have written, cannot be restored. Repeating the call with it would give wrong rows:
 a generator would lack the items that the failed call has taken. Such a value reaches only a fused stage, and its input starts again.
+So does that of a `filter` or `flat_map` whose row cannot be pickled for its [second process](../stage-state.md). With PyAV frames and 5% of failed calls, inputs of 2,000 rows got entries.
+Repeating such a call in the same process [has lost rows](recorded-then-failed.md).
 
 **Tests.** `tests/executor/test_row_snapshot.py`, and `test_call_is_not_repeated_with_a_generator_that_it_has_consumed`.

@@ -33,3 +33,21 @@ def test_job_ends_if_rows_of_its_only_input_fail_once_in_every_process(status):
 )
 def test_rows_that_fail_once_in_every_process_are_stored(status):
     assert (status.row_count, status.error_count) == (50, 0)
+
+
+def test_placeholder_of_an_invalid_row_is_not_stored(run_pipeline):
+    """Like `score_row`, it raises once in each process, and then always gives the same row."""
+    scores = {}
+
+    def score_with_cache(row):
+        if (key := row["key"]) not in scores:
+            scores[key] = 0.0
+            scores[key] += 1 / (key != (3, 9))
+        yield {"score": scores[key]}
+
+    rows = hr.from_items(range(4)).flat_map(lambda r: [{"key": (r["item"], i)} for i in range(12)])
+
+    outputs, errors = run_pipeline(rows.flat_map(score_with_cache))
+
+    assert list(errors) == ["3"]
+    assert list(outputs.values()) == [[{"score": 1.0}] * 12] * 3

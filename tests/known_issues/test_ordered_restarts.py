@@ -1,4 +1,5 @@
 import socket
+import threading
 
 import pytest
 
@@ -40,5 +41,27 @@ def test_transient_error_of_a_stage_that_binds_an_address_restarts_no_input(
             return True if method == "filter" else [row]
 
     run_job(getattr(build_rows(tmp_path), method)(ExclusiveStage))
+
+    assert (tmp_path / "attempts").read_text() == "x"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row cannot be restored or sent")
+@pytest.mark.parametrize("method", ["filter", "map"])
+def test_transient_error_at_a_row_that_cannot_be_pickled_restarts_no_input(
+    run_job,  # noqa: F811
+    tmp_path,
+    method,
+):
+    def add_value(row):
+        return row | {"value": threading.Lock() if method == "filter" else (i for i in range(3))}
+
+    def call_service(row):
+        if row["key"] == 3:
+            fail_once(tmp_path / "failed")
+        return True if method == "filter" else row
+
+    rows = getattr(build_rows(tmp_path).map(add_value), method)(call_service)
+    run_job(rows.map(lambda row: {"key": row["key"]}))
 
     assert (tmp_path / "attempts").read_text() == "x"
