@@ -143,3 +143,20 @@ def test_small_stage_with_a_slow_start_is_stopped_before_a_model_with_obsolete_r
         driver.advance_time(0.1)
 
     assert driver.killed_names == ["decode"]
+
+
+@pytest.mark.parametrize(
+    ("weights_mib", "increase_count", "is_replaced"),
+    [(440, 12, True), (440, 3, False), (200, 12, False)],
+    ids=["leak that would fill the worker", "growth with the batches", "leak that fits"],
+)
+def test_model_is_replaced_before_its_leak_takes_the_free_memory(
+    weights_mib, increase_count, is_replaced
+):
+    driver = WorkerDriver(STAGES, ["embed", "write"], {"embed": weights_mib * MIB})
+    for index in range(increase_count + 1):
+        driver.transfer_rows(driver.offer_rows(1, KIB), 1, position=1, path=(2 * index,))
+        driver.finish_task("embed", weights_mib * MIB + 24 * MIB * index // increase_count)
+
+    assert driver.killed_names == ["embed"] * is_replaced
+    assert not driver.get_peer_results()

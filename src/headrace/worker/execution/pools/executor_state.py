@@ -60,6 +60,9 @@ class ExecutorState:
     ready_heap_bytes: int = 0
     warm_heap_bytes: int = 0
     idle_heap_bytes: int = 0
+    # The largest of those after a task, and how many tasks have raised it.
+    max_idle_heap_bytes: int = 0
+    heap_increase_count: int = 0
     # The latest measurement from outside.
     sample: ExecutorSample = _INITIAL_SAMPLE
     is_overcommitted: bool = False
@@ -228,6 +231,8 @@ class ExecutorState:
         if self.open_segment is None:  # Otherwise the heap includes the state of an input.
             self.idle_heap_bytes = heap_bytes
         self.warm_heap_bytes = self.warm_heap_bytes or self.idle_heap_bytes
+        self.heap_increase_count += self.idle_heap_bytes > self.max_idle_heap_bytes
+        self.max_idle_heap_bytes = max(self.max_idle_heap_bytes, self.idle_heap_bytes)
 
     def add_task(self, task: RunTask) -> None:
         self.tasks[task.task_id] = task

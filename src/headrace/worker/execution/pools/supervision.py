@@ -39,13 +39,14 @@ from headrace.worker.context import RunContext
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
 from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.bundles import BundleTracker
-from headrace.worker.execution.attempts.dataflow import Dataflow
+from headrace.worker.execution.attempts.dataflow import MIN_ARENA_LIMIT_BYTES, Dataflow
 from headrace.worker.execution.attempts.rewrites import RewriteRelay
 from headrace.worker.execution.grants import LARGE_BYTES, GrantQueue
 from headrace.worker.execution.pools.batch_pool import BatchPool
 from headrace.worker.execution.pools.concurrent_pools import ConcurrentPool
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool import Pool
+from headrace.worker.memory.overcommit import MIN_GAIN_BYTES
 from headrace.worker.planning.profile import START_HEAP_BYTES
 
 _MAX_FAULT_COUNT = 3
@@ -56,6 +57,8 @@ _WRITER_LIBRARY_BYTES = 112 * MIB
 _MAX_PAUSED_S = 10.0
 # The allocator keeps up to 64 MiB of freed memory, which is no leak.
 _MIN_LEAK_BYTES = 96 * MIB
+# Less counts as a leak after this many increases, which the growth of batches cannot explain.
+_MIN_LEAK_INCREASE_COUNT = 8
 _EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
 
 
@@ -444,7 +447,7 @@ class Supervision:
         ]
         pool.monitor.finish_step(executor)
         executor.record_task_end(done.heap_bytes, large_segments)
-        if pool.runs_user_code and pool.measure_leak(executor) > self._get_leak_limit(pool, task):
+        if pool.runs_user_code and self._is_leaking(pool, executor, task):
             executor.retire()
             pool.monitor.meter.forget_peak()
         self._stop_if_surplus(executor)
@@ -457,6 +460,21 @@ class Supervision:
             self.stop_executor(executor)
             if not executor.is_retiring:
                 pool.record_eviction()
+
+    def _is_leaking(self, pool: Pool, executor: ExecutorState, task: RunTask) -> bool:
+        """Return whether it must be replaced before its growth evicts the other stages."""
+        leaked_bytes = pool.measure_leak(executor)
+        if leaked_bytes > self._get_leak_limit(pool, task):
+            return True
+        if executor.heap_increase_count < _MIN_LEAK_INCREASE_COUNT:
+            return False
+        # Another stage's peak passes, and is no reason to load a model again.
+        others = [e for p in self._pools.values() if p is not pool for e in p.executors[:1]]
+        warm_bytes = sum(
+            max(e.ready_heap_bytes, e.warm_heap_bytes) for e in others + pool.executors
+        )
+        free_bytes = self._context.ledger.capacity_bytes - warm_bytes - MIN_ARENA_LIMIT_BYTES
+        return leaked_bytes > max(MIN_GAIN_BYTES, free_bytes / 2 / len(pool.list_processes()))
 
     def _get_leak_limit(self, pool: Pool, task: RunTask) -> float:
         # A model is slow to load, so it may grow further before it is recycled.
