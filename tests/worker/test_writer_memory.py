@@ -50,6 +50,7 @@ def driver():
     driver = WorkerDriver(STAGES, ["write"])
     send_row(driver, 1, position=0)
     assert stall_writer(driver, 1) == "retry"
+    driver.advance_time(150)  # The writer's peak expires, which would delay a second row.
     driver.messages.clear()
     return driver
 
