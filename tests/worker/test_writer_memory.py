@@ -188,3 +188,18 @@ def test_writer_gets_memory_within_3_s_only_if_the_peer_awaits_its_credit(has_of
 
     assert bool(driver.list_messages(GrantAllocation)) == has_offer
     assert not driver.get_peer_results()
+
+
+def test_large_row_waits_while_the_writer_may_need_its_memory():
+    driver = WorkerDriver(STAGES, ["write"])
+    send_row(driver, 1, position=0)
+    assert stall_writer(driver, 1) == "retry"
+    grant = driver.offer_rows(2, ROW_BYTES)
+
+    assert driver.offer_rows(2, ROW_BYTES) is None
+    driver.transfer_rows(grant, 2, position=0)
+    driver.advance_time(1)
+    assert len(driver.list_messages(GrantCredit)) == 2
+
+    driver.finish_task("write")
+    assert len(driver.list_messages(GrantCredit)) == 3

@@ -26,6 +26,7 @@ from headrace.worker.exchange.links import Credit, Link, LinkTable
 from headrace.worker.execution.attempts.attempt import Attempt
 from headrace.worker.execution.attempts.dataflow import Dataflow, Destination
 from headrace.worker.execution.attempts.queue import MAX_SEGMENT_COUNT, SegmentQueue
+from headrace.worker.execution.grants import LARGE_BYTES
 from headrace.worker.execution.pools.pool import Pool
 
 _MAX_TRANSFER_BYTES = 16 * MIB
@@ -390,10 +391,28 @@ class Receiver:
     def _is_responsive(self, link: Link) -> bool:
         return not self._is_overdue(link) and not link.is_closing
 
+    def _compute_reserve(self, pool: Pool) -> float:
+        """Return the heap that `pool` may yet need for the rows that it runs or is being sent.
+
+        A queued row of the same input cannot be dropped to free that. Without such rows there is
+        no reserve, so a wrong estimate can delay an offer but never refuse it.
+        """
+        has_credit = any(
+            credit.request.stage_index == pool.stage_index
+            for link in filter(self._is_responsive, self._links.links.values())
+            for credit in link.granted_credits.values()
+        )
+        is_working = any(executor.is_working and executor.is_ready for executor in pool.executors)
+        return pool.measure_peak_growth() if has_credit or is_working else 0
+
     def _answer_request(
         self, link: Link, pool: Pool, request: RequestCredit
     ) -> GrantCredit | RefuseCredit | None:
         context, ledger = self._context, self._context.ledger
+        is_large = request.size_bytes > LARGE_BYTES * request.row_count
+        reserve_bytes = self._compute_reserve(pool) if is_large else 0
+        if reserve_bytes and request.size_bytes + reserve_bytes > ledger.available_bytes:
+            return None
         if (offset := ledger.allocate_block(request.size_bytes)) is not None:
             credit_id = context.generate_id()
             link.granted_credits[credit_id] = Credit(request, offset)

@@ -195,9 +195,7 @@ class GrantQueue:
             if any(executor.is_working and executor.is_ready for executor in pool.executors):
                 working_pools.add(pool)
             if pool.executors and not working_pools.isdisjoint([pool, *pool.earlier_pools]):
-                heap_bytes = max(ledger.get_heap(e.executor_id) for e in pool.executors)
-                growth_bytes = max(0, pool.monitor.meter.peak_heap_bytes - heap_bytes)
-                unreserved_bytes -= growth_bytes + pool.monitor.meter.output_row_bytes
+                unreserved_bytes -= pool.measure_peak_growth() + pool.monitor.meter.output_row_bytes
         return unreserved_bytes
 
     def _try_grant_block(self, request: MemoryRequest) -> bool:

@@ -330,6 +330,11 @@ class Pool(ABC):
         spare_bytes = sum([max(int(peak_bytes), get_heap(e.executor_id)) for e in self.spares])
         return spare_bytes + sum([get_heap(e.executor_id) for e in self.detached])
 
+    def measure_peak_growth(self) -> float:
+        """Return how far the heap of its largest executor is below the recent peak."""
+        heap_sizes = [self.context.ledger.get_heap(e.executor_id) for e in self.executors]
+        return max(0, self.monitor.meter.peak_heap_bytes - max(heap_sizes, default=0))
+
     def build_start_command(self, executor: ExecutorState) -> StartExecutor:
         slot_count, slots = self.layout.slot_count, self.layout.get_units(executor.slot_index)
         thread_count = max(1, self.context.spec.cpu_count // slot_count) if slot_count else 1
