@@ -69,6 +69,30 @@ def test_random_gather_from_a_mapped_file_stays_within_the_budget(tmp_path):
 
 
 @pytest.mark.xfail(
+    reason="the thread that unmaps the pages of such a file needs the GIL, which `find` holds",
+    strict=False,  # The peak is sampled.
+)
+def test_sequential_scan_of_a_mapped_file_stays_within_the_budget(tmp_path):
+    path = tmp_path / "archive.bin"
+    with path.open("wb") as file:
+        for _ in range(1024):
+            file.write(b"\x01" * MIB)
+
+    def find_marker(row):
+        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+            return {"offset": data.find(b"marker")}
+
+    pipeline = hr.from_items(range(3)).map(find_marker, max_concurrency=1)
+    try:
+        with MeasuredCluster(BUDGET_BYTES) as cluster:
+            cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait(60)
+
+            assert cluster.sampler.peak_bytes <= BUDGET_BYTES
+    finally:
+        path.unlink()
+
+
+@pytest.mark.xfail(
     reason="a stage that was evicted for a few MiB starts again at once",
     strict=False,  # The remaining memory depends on the interpreter.
 )
@@ -119,8 +143,8 @@ def test_first_call_of_a_library_stays_within_the_budget(tmp_path):
 
 
 @pytest.mark.xfail(
-    reason="other stages are evicted for the leaked memory, which restarts their long inputs",
-    strict=False,  # The order of the evictions depends on timing.
+    reason="the model leaves 13 MiB, so its leak needs a new process for every 40 rows",
+    strict=False,  # The remaining memory depends on the interpreter.
 )
 def test_large_model_that_leaks_processes_all_inputs(tmp_path):
     class LeakingModel(Model):
