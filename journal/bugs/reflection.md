@@ -23,3 +23,6 @@ Recording the class of each live object after the construction sees any lookup, 
 **Not solved.** A library that calls `__subclasses__` or `__import__` by itself. Its frames make no event either. Counting each local subclass of a library's class would refuse an edit of every unused `nn.Module`.
 
 **Tests.** `test_edit_of_code_that_only_data_names_is_refused` in `tests/end_to_end/test_executed_code.py`.
+
+**A failure that this fix caused.** On Python 3.15, an executor that imported `pydoc`, as `pyarrow.compute` does, raised `RecursionError`. The hook imported that module at its `import` event,
+which `importlib` now raises too. It now waits for the `exec` event of the module's code. `test_type_of_a_value_does_not_depend_on_its_neighbors` shows it on that version.

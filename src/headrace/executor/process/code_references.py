@@ -59,8 +59,9 @@ def observe_references() -> None:
             module_name, name = map(str, arguments)
             pickled_module_names.update(accumulate(module_name.split("."), "{}.{}".format))
             _add_reference((module_name, name.partition(".")[0]), sys._getframe().f_back)
-        elif event == "import" and arguments[0] == "pydoc":  # Its `locate` calls this function.
-            vars(import_module("pydoc"))["__import__"] = _import_and_record
+        elif event == "exec" and (module := sys.modules.get("pydoc")):
+            # Its `locate` calls this function. An import from this hook would raise another event.
+            vars(module)["__import__"] = _import_and_record
         elif event == "import" and arguments[0] not in pickled_module_names:
             frame = sys._getframe().f_back
             while frame and frame.f_code.co_filename.startswith("<frozen importlib"):
