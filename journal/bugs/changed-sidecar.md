@@ -10,9 +10,12 @@ Once a retry is whole, the writer rejects the parts that have another version of
 **What failed.** Recording every sidecar in the table. The job committed no mixed input, but it excluded every new worker for the changed file, and still waited after 120 s. Each footer would also list every sidecar of the job:
 7.7 MB for 100,000 synthetic observations.
 
-**Cost.** A `stat` for each open of such a file, and one digest for each of its versions on each worker. Each transfer of the attempt's rows lists them, in about 60 bytes each. Not measured.
+**Any number of files.** An attempt first kept only 128, because each transfer and each footer had the whole list. Storing no parts beyond that limit would have stopped an input with a file per frame from finishing under churn.
+The list is now a log of 16 bytes per file. Each link and each table's writer gets only what it lacks. Beyond 128 entries, a footer has only those after the last part whose upload had succeeded, with the log's id and its offset.
+The retry joins the ranges of each log, and rejects the parts from the first outdated entry on, and those behind a gap. Starting a range at the previous part, stored or not, would leave a gap whenever a worker dies between two concurrent uploads.
 
-**Still open.** An attempt keeps its first 128 files. With a file per frame, an unbounded list would make the transfers and the footers quadratic, and storing no parts beyond the limit would stop such inputs from finishing under churn.
-A sidecar that changes while one attempt reads it again and again still gives that attempt both versions, as it does without parts.
+**Cost.** A `stat` for each open of such a file, and one digest for each of its versions on each worker. A supervisor holds about 110 bytes per file of a running attempt, and its writer 16. Checking 1,000 parts with a million files took 0.5 s of CPU time.
 
-**Tests.** `tests/faults/test_changed_sidecar.py`, `test_parts_are_used_only_with_one_version_of_each_sidecar` in `tests/table/test_stored_parts.py`, and for the limit `tests/known_issues/test_many_sidecars.py`.
+**Limit.** A sidecar that changes while one attempt reads it again and again still gives that attempt both versions, as it does without parts.
+
+**Tests.** `tests/faults/test_changed_sidecar.py`, `test_parts_are_used_only_with_one_version_of_each_sidecar` in `tests/table/test_stored_parts.py`, `test_part_depends_on_the_sidecars_of_all_earlier_parts` there, and `tests/worker/test_sidecar_log.py`.

@@ -93,7 +93,7 @@ class RunTask(_Message):
     table_mask: int = 0
     # An input that runs on the worker has started again for lack of memory.
     is_memory_short: bool = False
-    # For the writer, by attempt id: each `Attempt.sidecars` that is not empty.
+    # For the writer, by attempt id: the `Attempt.sidecars` that a table of the segments lacks.
     sidecars: dict[int, Sidecars] | None = None
 
 

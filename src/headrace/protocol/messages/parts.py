@@ -1,5 +1,7 @@
 """Stored parts: durable results of a long input's ranges. See journal/stored-parts.md."""
 
+import hashlib
+
 from msgspec import Struct
 
 # The work that one part should take, in wall time.
@@ -12,8 +14,10 @@ INITIAL_PART_ROWS = 128
 UnitShares = tuple[tuple[float, float], ...]
 
 
-# The files that an attempt has read and that no table may record: digests of a path and a content.
-Sidecars = frozenset[tuple[str, str]]
+# Files that an attempt has read and that no table may record, as entries of `SIDECAR_BYTES`. The
+# first half of an entry is a digest of the path, and the second one of the content.
+Sidecars = bytes
+SIDECAR_BYTES = 16
 
 
 class PartId(Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -60,3 +64,8 @@ class RejectedParts(Struct, frozen=True, tag=True, array_like=True):
     parts: tuple[PartId, ...] = ()
     # Only this writer cannot read them, so they remain for other attempts.
     may_be_intact: bool = False
+
+
+def encode_sidecar(identifier: str, version: str) -> Sidecars:
+    texts = (identifier.encode(), version.encode())
+    return b"".join(hashlib.blake2b(t, digest_size=SIDECAR_BYTES // 2).digest() for t in texts)

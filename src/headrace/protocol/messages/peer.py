@@ -102,7 +102,7 @@ class Transfer(_Message):
     producer_ids: dict[int, frozenset[int]] = {}
     # The `Attempt.source_row` of those that are new on the link, unless they are only written.
     source_rows: dict[int, bytes] = {}
-    # For the attempts that have any.
+    # For the attempts that have any which this link has not carried yet.
     sidecars: dict[int, Sidecars] = {}
 
 

@@ -11,9 +11,9 @@ import shutil
 import threading
 import time
 import uuid
-from collections import Counter
-from collections.abc import Iterator
-from concurrent.futures import Future, wait
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import CancelledError, Future
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -42,6 +42,7 @@ from headrace.table.writing.part_files import (
     write_part_file,
 )
 from headrace.table.writing.part_names import build_part_path, compute_input_key
+from headrace.table.writing.part_sidecars import AttemptSidecars, find_outdated_parts
 from headrace.table.writing.reassembly import Assembly, Reassembler
 from headrace.table.writing.uploader import Uploader
 from headrace.units import MIB
@@ -87,7 +88,6 @@ class _SplitAttempt:
     uploads: list[Future[None]] = field(default_factory=list)
     # It has all its segments, and waits for `downloads`.
     is_whole: bool = False
-    sidecars: Sidecars = frozenset()
 
 
 class PartCache:
@@ -112,6 +112,8 @@ class PartCache:
         self._uploader = uploader
         self._scratch_directory = scratch_directory
         self._attempts: dict[int, _SplitAttempt] = {}
+        # By attempt id. Rows precede the marker that shows an attempt to be split.
+        self._sidecars = defaultdict[int, AttemptSidecars](AttemptSidecars)
         self._pool = SmallStackPool(_THREAD_COUNT, "parts")
         self._uploads: set[Future[None]] = set()
         self._spare_s = _MAX_SPARE_S
@@ -137,10 +139,11 @@ class PartCache:
         state.downloads.append(_Download(path, part, file_path, result))
         state.is_long = True
 
-    def set_sidecars(self, attempt_id: int, sidecars: Sidecars) -> None:
-        """Take all files that the attempt has read for the segments so far."""
-        if state := self._attempts.get(attempt_id):
-            state.sidecars = sidecars
+    def add_sidecars(self, attempt_id: int, sidecars: Sidecars) -> None:
+        """Take the further files that the attempt has read for the segments so far."""
+        entries = self._sidecars[attempt_id].entries
+        if not entries.endswith(sidecars):  # All segments of a task have the same.
+            entries += sidecars
 
     def get_timeout_s(self) -> float | None:
         """Return how soon `advance` must be called if nothing else happens."""
@@ -165,6 +168,9 @@ class PartCache:
 
     def advance(self) -> Iterator[tuple[Attempt, Assembly]]:
         """Store the parts that are due, and yield the deferred attempts that have all rows."""
+        for attempt_id in self._sidecars.keys() - self._attempts.keys():
+            if self._reassembler.get_assembly(attempt_id) is None:
+                del self._sidecars[attempt_id]
         for attempt_id, state in list(self._attempts.items()):
             is_loaded = all(download.result.done() for download in reversed(state.downloads))
             if (assembly := self._reassembler.get_assembly(attempt_id)) is None:
@@ -219,11 +225,12 @@ class PartCache:
             return RejectedParts(tuple(errors), may_be_intact=True) if errors else None
         accepted = {item.key: item for item in self.scope.observations}
         files = {download.part: download.result.result() for download in state.downloads}
-        outdated = _select_outdated_sidecars(state.sidecars, [f.sidecars for f in files.values()])
+        current = bytes(self._sidecars[state.attempt.attempt_id].entries)
+        outdated = find_outdated_parts(current, {key: f.sidecars for key, f in files.items()})
         parts = tuple(
             part
             for part, file in files.items()
-            if file.sidecars & outdated
+            if part in outdated
             or not all(
                 item.key in accepted and accepted[item.key].agrees_with(item)
                 for item in file.observations
@@ -262,9 +269,11 @@ class PartCache:
         path = self._build_path(part)
         start_path = extend_path(marker_paths[0][:-1], markers[0].first_child_index or 0, False)
         chunks = assembly.read_chunks(start_path, marker_paths[-1])
+        log = self._sidecars[state.attempt.attempt_id]
+        sidecars = log.select_range()
         try:
             footer_bytes = write_part_file(
-                file_path, path, chunks, self.scope.observations, state.sidecars
+                file_path, path, chunks, self.scope.observations, sidecars
             )
             self._reserve_space(file_path, file_path.stat().st_size)
         except (ColumnTypeError, OSError) as error:
@@ -272,12 +281,22 @@ class PartCache:
             if isinstance(error, OSError):  # The bundler reports the other with the whole attempt.
                 self._warn_once(error)
             return
-        upload = self._pool.submit(self._upload_part, part, path, file_path, footer_bytes)
+        on_stored = partial(log.record_upload, sidecars)
+        upload = self._pool.submit(
+            self._upload_part, part, path, file_path, footer_bytes, on_stored
+        )
         upload.add_done_callback(partial(self._delete_file, file_path))
         self._uploads.add(upload)
         state.uploads = [*(other for other in state.uploads if not other.done()), upload]
 
-    def _upload_part(self, part: PartId, path: str, file_path: Path, footer_bytes: int) -> None:
+    def _upload_part(
+        self,
+        part: PartId,
+        path: str,
+        file_path: Path,
+        footer_bytes: int,
+        on_stored: Callable[[], None],
+    ) -> None:
         retry = partial(retry_while_unavailable, stop=self._store.stop)
         try:
             seal_part_file(file_path, footer_bytes)
@@ -291,6 +310,7 @@ class PartCache:
         except (StorageError, OSError) as error:
             self._warn_once(error)
         else:
+            on_stored()
             self._events.put_event(PartStored(part))
 
     def _download_part(self, path: str, file_path: Path) -> PartFile:
@@ -340,15 +360,6 @@ def _identify_part(attempt: Attempt, markers: list[PartMarker]) -> PartId:
     return PartId(attempt.position, input_key, first.digest, first.start, last.stop)
 
 
-def _select_outdated_sidecars(current: Sidecars, stored: list[Sidecars]) -> Sidecars:
-    """Return the versions of the files that have several, except an attempt's only one."""
-    sidecars = current.union(*stored)
-    counts = Counter(file_id for file_id, _ in sidecars)
-    current_counts = Counter(file_id for file_id, _ in current)
-    conflicts = frozenset(item for item in sidecars if counts[item[0]] > 1)
-    return conflicts - {item for item in current if current_counts[item[0]] == 1}
-
-
 def _count_progress(state: _SplitAttempt, assembly: Assembly) -> tuple[int, int]:
     depths = range(1, state.marker_depth + 1)
     return len(state.markers), sum([assembly.whole_counts[depth] for depth in depths])
@@ -370,7 +381,10 @@ def _group_whole_parts(
 
 
 def _wait_for_uploads(uploads: list[Future[None]]) -> None:
-    wait(uploads)
+    """`concurrent.futures.wait` never returns for one that the pool's shutdown has cancelled."""
+    for upload in uploads:
+        with suppress(CancelledError):
+            upload.exception()
 
 
 def _move_file(source: Path, target: Path, scratch_directory: Path) -> None:

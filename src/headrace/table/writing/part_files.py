@@ -16,11 +16,11 @@ import msgspec
 import pyarrow as pa
 
 from headrace.protocol.messages.observation import Observation
-from headrace.protocol.messages.parts import Sidecars
 from headrace.table.schema.table_schema import Schema, decode_schema, encode_schema, extend_schema
 from headrace.table.writing.chunks import Chunk, ParsedChunk
 from headrace.table.writing.conversion import build_arrow_type
 from headrace.table.writing.data_file import translate_disk_errors
+from headrace.table.writing.part_sidecars import SidecarRange
 from headrace.table.writing.retyping import convert_array
 from headrace.units import KIB
 
@@ -46,7 +46,7 @@ class _Footer(msgspec.Struct):
     name: str
     observations: list[Observation]
     chunks: list[_ChunkEntry]
-    sidecars: Sidecars = frozenset()
+    sidecars: SidecarRange
 
 
 class _Stream(NamedTuple):
@@ -96,7 +96,7 @@ class PartFile(NamedTuple):
     chunks: list[StoredChunk]
     # The files and libraries from which its rows may have been computed.
     observations: list[Observation]
-    sidecars: Sidecars
+    sidecars: SidecarRange
 
 
 def write_part_file(
@@ -104,7 +104,7 @@ def write_part_file(
     name: str,
     chunks: Iterable[Chunk],
     observations: list[Observation],
-    sidecars: Sidecars,
+    sidecars: SidecarRange,
 ) -> int:
     """Write all but the trailer, and return the footer's size. Raises ColumnTypeError, OSError."""
     entries = []

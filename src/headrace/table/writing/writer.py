@@ -162,7 +162,7 @@ class BundleWriter:
         if marker is not None:
             self.parts.add_marker(attempt, path, marker)
         if sidecars:
-            self.parts.set_sidecars(attempt_id, sidecars)
+            self.parts.add_sidecars(attempt_id, sidecars)
         with self._open_bundler(attempt) as bundler:
             if not path and len(chunks) == 1:
                 bundler.add_small_attempts([attempt], chunks[0])

@@ -127,7 +127,7 @@ class Sender:
                 transfer.table_masks[attempt.attempt_id] = attempt.table_mask
             if attempt.split_options and not segment.path:
                 transfer.split_options[attempt.attempt_id] = attempt.split_options
-        transfer.sidecars = self._flow.collect_sidecars(segments)
+        transfer.sidecars = self._flow.take_sidecars(segments, link.link_id)
         transfer_id = context.generate_id()
         self._flow.outgoing_transfers[transfer_id] = segments
         link.last_transfer_s = context.now_s

@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from headrace.protocol.messages.observation import MISSING_VALUE, Observation, ObservationKey
+from headrace.protocol.messages.parts import encode_sidecar
 from headrace.units import GIB, MIB
 from headrace.worker.observation.executor_waits import ExecutorWaits
 from headrace.worker.observation.file_reader import EMPTY_DIGEST, Stamp
@@ -216,8 +217,8 @@ class CallFiles:
             value = f"{stamp.size_bytes} {stamp.modified_ns}"
             if stamp.size_bytes <= _MAX_HASHED_SIDECAR_BYTES:
                 value = await self._waits.read_digest(file.path, stamp)
-        sidecar = observation.identifier, value or MISSING_VALUE
-        self._run.report_sidecars(attempt_ids, frozenset([sidecar]))
+        sidecar = encode_sidecar(observation.identifier, value or MISSING_VALUE)
+        self._run.report_sidecars(attempt_ids, sidecar)
 
     def _has_appeared(self, observation: Observation, stamp: Stamp) -> bool:
         """Return whether an input reads a new file that only it has looked for, as after a poll."""

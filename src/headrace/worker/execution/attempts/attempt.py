@@ -13,12 +13,10 @@ from headrace.protocol.messages.control import (
 )
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import InputRecord
-from headrace.protocol.messages.parts import Sidecars, SplitOptions
+from headrace.protocol.messages.parts import SplitOptions
 from headrace.protocol.stage_tree import StageTree
 from headrace.worker.execution.attempts.prefix import OutputPrefix
-
-# Each transfer and each stored part of an attempt lists them.
-_MAX_SIDECAR_COUNT = 128
+from headrace.worker.execution.attempts.sidecars import SidecarLog
 
 
 class Attempt(Struct, eq=False, gc=False):
@@ -59,7 +57,7 @@ class Attempt(Struct, eq=False, gc=False):
     # Without `record`: the `InputRecord.row`, if it is small. It tells which files the input names.
     source_row: bytes = b""
     # What the stages have read for it here, or before its rows arrived. Its parts depend on them.
-    sidecars: Sidecars = frozenset()
+    sidecars: SidecarLog | None = None
 
     @property
     def is_truncated(self) -> bool:
@@ -72,15 +70,6 @@ class Attempt(Struct, eq=False, gc=False):
     @property
     def is_whole_replay(self) -> bool:
         return self.role in REPLAY_ROLES and not (self.options and self.options.max_row_count)
-
-    def add_sidecars(self, sidecars: Sidecars) -> None:
-        """Keep the first files. One that all parts read is among those."""
-        if added := sidecars - self.sidecars:
-            known_ids = {file_id for file_id, _ in self.sidecars}
-            for item in sorted(added):
-                # As many further entries are for other versions of the same files.
-                if len(self.sidecars) < _MAX_SIDECAR_COUNT * (1 + (item[0] in known_ids)):
-                    self.sidecars |= {item}
 
     def get_required_host(self, stage_index: int) -> Peer | None:
         return self.options.hosts.get(stage_index) if self.options else None

@@ -25,6 +25,7 @@ from headrace.worker.execution.attempts.prefix import OutputPrefix
 from headrace.worker.execution.attempts.queue import INPUT_WINDOW_S, MAX_SEGMENT_COUNT, SegmentQueue
 from headrace.worker.execution.attempts.reordering import ReorderQueue
 from headrace.worker.execution.attempts.routes import Route, build_routes
+from headrace.worker.execution.attempts.sidecars import SidecarLog
 from headrace.worker.execution.pools.executor_state import ExecutorState
 
 # Smaller windows would free almost nothing, and shrink a model's batches to one row.
@@ -186,12 +187,20 @@ class Dataflow:
     def add_sidecars(self, attempt_ids: Iterable[int], sidecars: Sidecars) -> None:
         self.has_sidecars = True
         for attempt in filter(None, map(self.attempts.get, attempt_ids)):
-            attempt.add_sidecars(sidecars)
+            attempt.sidecars = attempt.sidecars or SidecarLog()
+            attempt.sidecars.add_entries(sidecars)
 
-    def collect_sidecars(self, segments: list[Segment]) -> dict[int, Sidecars]:
-        """Return those of the attempts of `segments`, by attempt id."""
-        attempts = (self.attempts[s.attempt_id] for s in segments) if self.has_sidecars else ()
-        return {attempt.attempt_id: attempt.sidecars for attempt in attempts if attempt.sidecars}
+    def take_sidecars(
+        self, segments: list[Segment], receiver_id: int, *, is_writer: bool = False
+    ) -> dict[int, Sidecars]:
+        """Return what a link, or a table of a writer, lacks for `segments`, by attempt id."""
+        sidecars: dict[int, Sidecars] = {}
+        for segment in segments if self.has_sidecars else ():
+            if log := self.attempts[key := segment.attempt_id].sidecars:
+                entries = log.take_entries((receiver_id, segment.table_mask * is_writer))
+                if len(entries) > len(sidecars.get(key, b"")):  # All end with the latest entry.
+                    sidecars[key] = entries
+        return sidecars
 
     def retry_with_smaller_windows(self, attempt_id: int) -> InputLimits:
         """Windows are rarely all full, so their shares of the arena add up to more than it has."""

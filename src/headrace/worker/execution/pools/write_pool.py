@@ -41,7 +41,10 @@ class WritePool(Pool):
                 if is_occupied and self._is_exclusive(writer):
                     break
                 task = self._take_task(writer, MAX_BATCH_ROWS)
-                task.sidecars = self.flow.collect_sidecars(task.segments) or None
+                sidecars = self.flow.take_sidecars(
+                    task.segments, writer.executor_id, is_writer=True
+                )
+                task.sidecars = sidecars or None
                 self.prepare_writer(writer.executor_id, task.segments)
                 self._send_task(writer, task, MAX_BATCH_ROWS)
                 self.dispatch_listener(task.segments)
