@@ -1,5 +1,6 @@
 """A sidecar that changes between the attempts of an input with stored parts."""
 
+import functools
 import time
 
 import pytest
@@ -16,8 +17,9 @@ ROW_COUNT = 4000
 
 @pytest.mark.slow
 @pytest.mark.parametrize("has_remote_reader", [False, True])
+@pytest.mark.parametrize("other_file_count", [0, 200])
 def test_stored_parts_have_one_version_of_a_sidecar_that_is_not_recorded(
-    tmp_path, has_remote_reader
+    tmp_path, has_remote_reader, other_file_count
 ):
     def split_rows(row):
         for index in range(row["count"]):
@@ -26,7 +28,14 @@ def test_stored_parts_have_one_version_of_a_sidecar_that_is_not_recorded(
     def pass_row(row):
         yield row
 
+    @functools.cache
+    def read_other_files():
+        for index in range(other_file_count):
+            (tmp_path / f"recording-{index}.txt").read_text()
+
     def read_label(row):
+        if row["input_id"] == "recording":
+            read_other_files()
         return {"text": (tmp_path / f"{row['input_id']}.txt").read_text(), "index": row["index"]}
 
     def delay_row(row):
@@ -56,6 +65,8 @@ def test_stored_parts_have_one_version_of_a_sidecar_that_is_not_recorded(
     items.append({"input_id": "recording", "count": ROW_COUNT})
     for item in items:
         (tmp_path / f"{item['input_id']}.txt").write_text("old")
+    for index in range(other_file_count):
+        (tmp_path / f"recording-{index}.txt").write_text("other")
     with NodeProcesses(tmp_path) as nodes:
         nodes.start_coordinator()
         workers = start_workers()

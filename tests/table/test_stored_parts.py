@@ -4,6 +4,8 @@ import datetime
 import decimal
 import select
 import shutil
+from concurrent.futures import Future
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -17,7 +19,12 @@ from headrace.protocol.messages.executor import (
     SetPartScope,
 )
 from headrace.protocol.messages.observation import Observation
-from headrace.protocol.messages.parts import PartMarker, RejectedParts
+from headrace.protocol.messages.parts import (
+    SIDECAR_BYTES,
+    PartMarker,
+    RejectedParts,
+    encode_sidecar,
+)
 from headrace.storage.failures import StoreAccessError
 from headrace.table.delta.table_store import TableStore
 from headrace.table.writing import part_cache
@@ -126,19 +133,62 @@ def test_parts_are_used_only_with_one_version_of_each_sidecar(
 ):
     for index, version in enumerate(stored_versions):
         earlier = PartDriver(factory)
-        earlier.sidecars = frozenset([("labels", version), (f"page{index}", version)])
+        earlier.sidecars = encode_sidecar("labels", version) + encode_sidecar(
+            f"page{index}", version
+        )
         earlier.add_part(index, build_rows(index))
         earlier.wait_for_event(PartStored)
         earlier.writer.discard_attempts([1])
 
     retry = PartDriver(factory)
-    retry.sidecars = frozenset(("labels", version) for version in current_versions)
+    retry.sidecars = b"".join(encode_sidecar("labels", version) for version in current_versions)
     retry.add_stored_part(0)
     retry.add_stored_part(1)
     event = retry.finish_attempt(2)
 
     rejected_parts = event.result.parts if isinstance(event, PartsRejected) else ()
     assert [part.start for part in rejected_parts] == expected_starts
+
+
+def store_parts_with_many_sidecars(factory):
+    """Each of three parts reads 1,000 files, and the second one then reads "labels"."""
+    earlier = PartDriver(factory)
+    for index in range(3):
+        names = [f"frame{index}-{key}" for key in range(1000)] + ["labels"] * (index == 1)
+        earlier.sidecars = b"".join(encode_sidecar(name, "old") for name in names)
+        earlier.add_part(index, build_rows(index))
+        earlier.wait_for_event(PartStored)
+    earlier.writer.discard_attempts([1])
+
+
+@pytest.mark.parametrize(
+    ("version", "stored_indexes", "expected_starts"),
+    [("old", [0, 1, 2], []), ("new", [0, 1, 2], [1, 2]), ("old", [0, 2], [2]), ("old", [0, 1], [])],
+)
+def test_part_depends_on_the_sidecars_of_all_earlier_parts(
+    factory, version, stored_indexes, expected_starts
+):
+    store_parts_with_many_sidecars(factory)
+
+    retry = PartDriver(factory)
+    names = [*map(str, range(1000)), "labels"]
+    retry.sidecars = b"".join(encode_sidecar(name, version) for name in names)
+    for index in range(3):
+        if index in stored_indexes:
+            retry.add_stored_part(index)
+        else:
+            retry.add_part(index, build_rows(index))
+    event = retry.finish_attempt(3)
+
+    rejected_parts = event.result.parts if isinstance(event, PartsRejected) else ()
+    assert [part.start for part in rejected_parts] == expected_starts
+
+
+def test_footer_has_only_the_sidecars_that_no_stored_part_has(factory):
+    store_parts_with_many_sidecars(factory)
+
+    sizes = [path.stat().st_size for path in Path(factory.table_uri).rglob("*") if path.is_file()]
+    assert max(sizes) < 1500 * SIDECAR_BYTES
 
 
 def list_ranges(factory):
@@ -294,6 +344,12 @@ def test_stored_and_computed_rows_of_conflicting_types_reject_the_input(factory)
     retry.add_part(1, build_rows(1))
 
     assert "no type holds both" in str(retry.finish_attempt(2).error)
+
+
+def test_wait_for_uploads_ends_if_one_is_cancelled_before_it_starts():
+    (upload := Future()).cancel()
+
+    part_cache._wait_for_uploads([upload])
 
 
 def test_store_that_refuses_parts_fails_no_input(factory, tmp_path):
