@@ -19,7 +19,14 @@
 so a subprocess now counts only after one, of any address family. Without the gate it always counts. Tests: `test_file_that_a_subprocess_builds_without_a_connection_may_differ` and `test_download_of_a_subprocess_is_compared`.
 
 **Not solved.** A file that a call builds after any connection makes the system calls of a download, and so does a session token. Undoing that rule would let downloaded weights change unnoticed, so the refusal stays, and names `volatile_files`.
-A positive test for a file opens nothing, and an open for each would make every tested file binding. [Reflection](reflection.md) and [`"keep"` without work](keep-without-work.md) were fixed later.
+[Reflection](reflection.md) and [`"keep"` without work](keep-without-work.md) were fixed later.
 Omitting the unused code of a module that a function imports would change stored fingerprints.
+
+**Failed attempt for flag files.** A positive test by the job's own code opened the file too, and one that was older than the run became binding. That refused `1.01 if exists(flag) else 1.0` after the flag had appeared.
+It equally refused `if exists(flag): sleep(0.01)`, whether the flag had appeared or gone, and release ab58ba4 accepts that. Files that pause or throttle a stage make the same system calls as those that change its rows,
+so only the rows tell them apart, and replay compares those. The attempt was not kept.
+
+**Caches.** A file that is older than a worker's run, and that a call reads before any stage there has written it, is a cache in one program and weights in another. Only a later write shows which, and rows may be committed by then.
+So a cache whose first writer has died, or whose writer is invisible without the gate, stays binding. [The options](../observed-files.md#a-missing-answer-must-not-exempt-a-file) are listed with the rule.
 
 **Tests.** `tests/end_to_end/test_executed_code.py`, `test_binding_files.py`, `tests/coordinator/test_agreement.py`, and `tests/known_issues/test_change_detection.py`.
