@@ -12,6 +12,10 @@
 | Over five titles such as `Account: 12` | Titles | Each distinct label exempts one line, so a column of `Question: ...` is still refused |
 | `Source,https://example.com/clips` above an empty row | A title | A capitalized label, and a page without a query on a host that no other title has |
 
+**A bug that this fix caused.** An independent test of the change joined `id,label` with `id,Uploader`, and the uploaders were stored as labels. One video id had only letters, which made `id` look like
+a value. Now most keys must have its shape, and also its length unless the line has a number. Refusing every exact repetition of the key's name would refuse the language code `id` again.
+A line such as `word,Noun` among keys of many lengths is now refused, and a later header is still a row among keys that are codes of its length.
+
 **Not built.** One column without words is too little evidence for a header: among a million random ids of 11 characters, about 50 have only lowercase letters, and the language of such a row may be `id`.
 
 **What stays open.** `id,en` below `id,language` and `a,de` has the shapes of the header `id,caption` below `id,label` and `a,cat`. No reader can tell them apart, so both are refused.

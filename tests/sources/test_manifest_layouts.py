@@ -359,3 +359,18 @@ def test_later_header_without_a_known_name_is_refused(tmp_path, row_count, line,
             read_rows(tmp_path, texts_by_path)
     else:
         assert len(read_rows(tmp_path, texts_by_path)) == row_count + 2
+
+
+@pytest.mark.parametrize(
+    ("keys", "value", "name"),
+    [
+        (["dQw4w9WgXcQ", "kJQPxkiwwFk", "9bZkp7q19f0"], "Music", "Uploader"),
+        (["anna", "bo", "carla"], "Music", "Uploader"),
+        (["anna", "bo", "carla"], "d41d8cd9", "md5"),
+    ],
+)
+def test_later_header_is_refused_although_a_key_resembles_its_name(tmp_path, keys, value, name):
+    rows = "".join(f"{key},{value}\n" for key in keys)
+
+    with pytest.raises(ManifestError, match="row 5 is a header with other columns"):
+        read_rows(tmp_path, {"m.csv": f"id,label\n{rows}id,{name}\nz,{value}\n"})

@@ -30,6 +30,9 @@ class ColumnShapes:
     def is_row(self, cells: Sequence[str], key_indexes: Sequence[int]) -> bool:
         """Return whether each of `cells` resembles values of its column, and one not its name.
 
+        Some keys of any kind look like a name, so most must resemble that of `cells`. Unless a
+        number shows that it is no header, they must also have its length, as codes do.
+
         Args:
             key_indexes: A row with the same value as `cells` in such a column is not compared.
         """
@@ -39,10 +42,19 @@ class ColumnShapes:
             if all(row[index].strip() != cells[index].strip() for index in key_indexes)
         ]
         shapes = {index: _get_shape(cell) for index, cell in enumerate(cells) if cell.strip()}
-        return any(
-            shape != _get_shape(self._names[index]) for index, shape in shapes.items()
-        ) and all(
-            any(_get_shape(row[index]) == shape for row in rows) for index, shape in shapes.items()
+        has_number = any(not any(map(str.isalpha, cells[index])) for index in shapes)
+
+        def has_similar_keys(row: Sequence[str]) -> bool:
+            return all(
+                _get_shape(row[index]) == _get_shape(cells[index])
+                and (has_number or len(row[index].strip()) == len(cells[index].strip()))
+                for index in key_indexes
+            )
+
+        return (
+            2 * sum(map(has_similar_keys, rows)) > len(rows)
+            and any(shape != _get_shape(self._names[index]) for index, shape in shapes.items())
+            and all(any(_get_shape(row[i]) == shape for row in rows) for i, shape in shapes.items())
         )
 
     def is_header(self, cells: Sequence[str], row_index: int) -> bool:
