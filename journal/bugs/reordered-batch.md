@@ -26,6 +26,9 @@ and for each doubling. A compiled model sees one more shape. Side effects repeat
 **Limit.** A reordering passes if only other batches trigger it, or only more rows than 5% of the budget holds. So does one whose two rows, or whose objects and reused
 buffers, exceed that share. [Probing every batch](undetected-changes.md) nearly doubles a job's time.
 
+No cheaper check exists. One call on a batch cannot show a reordering, because some row-wise function gives exactly that result, so each checked batch needs a second call.
+For rows too large to hold twice, the stored result would have to be dropped and computed again after the probe. A stage that marks the rows which it has seen would then store wrong values, where it is right today.
+
 **The order is a contract, and the probe is frozen.** A stage maps n rows to n results. It need not return a hidden id, and could return one unsorted beside sorted values, so only computing each row alone proves the
 order. The probe stays because it catches the realistic mistake, an unconditional sort; deleting it, the runner-up, makes that silent. The matching of renamed text and numbers is deleted: the cases about order passed
 even without any comparison of columns. Once one executor of a worker has passed its first probes, only the first executor of the stage goes on probing. Probing only in that one from the start would let

@@ -1,6 +1,6 @@
 # A generator that reuses a file gives the next stage other contents
 
-**Found by** an independent test of the clients. It is now an assumption of the guarantees.
+**Found by** an independent test of the clients.
 
 **Symptom.** A `flat_map` wrote each of 50 frames to one file, and yielded its path. A fused `map` read all 50 correctly. One with `max_concurrency` read 1 or 2 correctly, and the job succeeded.
 
@@ -28,4 +28,15 @@ Checking after fused stages too would also stop a program that reads the file th
 - Copying the file changes the path in the row, which a stage may store, and the copy is not on the next stage's worker.
 - Suspending the generator until later stages have finished its row allows no batch of one input's rows, and never ends before an ordered stage.
 
-**Decision.** A row is a value, and a file that it names must not change. Refusing the second write when the file is opened would also refuse a retry that writes its file again.
+**Fix for Python code.** The attempt lacked two facts: whether the file was truncated, and whether anything reads it later. An audit hook has both (`executor/state_checks/reused_files.py`).
+If a row leaves for a queue with the path of a truncated file, whose sampled checksum differs from that at an earlier row, the executor leaves a marker in the run's directory. A retry of the same input does not count.
+A later stage that opens a marked file fails the job. That stops all four faulty programs above, and accepts one file per row, appending, SQLite and a file that nothing reads.
+
+The engine also made a fused program wrong: in a retry it ran a generator ahead, to be able to repeat its call. It no longer holds a row that names a file which the stage has just written.
+
+**Cost.** One more audit hook in executors with a user's code, one `access` per open for reading, and up to 32 KiB read per written file that a row names.
+
+**Limit.** The hook sees neither subprocesses nor native code, and `fetch` has none. A rename onto the path is accepted, since careful programs fill a cache that way. The marker is on one worker.
+Rows that were committed before the job stopped may be wrong.
+
+**Tests.** `test_reused_files.py` in `tests/executor` and `tests/end_to_end`, and `tests/known_issues/test_program_files.py` for the limit.

@@ -24,6 +24,8 @@ Beyond 256 barriers, crashes count as before.
 On a loaded machine, 96 jobs of the end-to-end test took 3 to 22 attempts, so that test allows 50; the state machine's allows 20.
 Forty invalid inputs took 7 to 14 attempts and 30 s, against 2 and 6 s in a55ee90. None of 48 valid inputs that crashed once at every 3rd, 20th or 40th row got an entry. In a55ee90, 15 of 18 such inputs did.
 
+Eleven later jobs, whose one long input crashed once at each of 50 to 300 rows, gave no entry on one or two workers. Two were stopped after 100 s, and the others took 19 to 254 s.
+
 **Rejected without a trial.** One call at a time for the whole input multiplies its duration by up to 256. One thread in the loop's default
 executor makes calls time out in its queue, and misses the stage's own threads.
 

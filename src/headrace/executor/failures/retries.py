@@ -77,6 +77,7 @@ class RetryBudget:
         get_attempt_id: Returns the attempt of the blocking call that is running.
         is_evidence: Takes an error and its attempt id. Returns False if an earlier failure may have
             broken the executor, so that waiting would prove nothing.
+        names_written_file: Returns whether a row has the path of a file that its stage has written.
     """
 
     def __init__(
@@ -86,7 +87,9 @@ class RetryBudget:
         is_evidence: Callable[[BaseException, int], bool] = lambda *_: True,
         clock: RetryClock | None = None,
         random: Random | None = None,
+        names_written_file: Callable[[Row], bool] = lambda _: False,
     ) -> None:
+        self.names_written_file = names_written_file
         self.clock: RetryClock = clock or time
         self._random = random or Random()
         # The largest row that is copied for an input that has already had to start again.
@@ -290,11 +293,13 @@ class HeldRows(deque[Any]):
 
     def __init__(self, budget: RetryBudget, *, may_hold: bool = True) -> None:
         super().__init__()
+        self._budget = budget
         self._free_bytes = _MAX_COPIED_ROW_BYTES if budget.is_retry and may_hold else 0.0
 
     def hold_row(self, row: Any) -> bool:
         """Add a copy of `row` and return True, if there is room. Usually there is none."""
-        if self._free_bytes > 0 and type(row) is dict:
+        # The generator's next step may overwrite a file before a fused stage has read it.
+        if self._free_bytes > 0 and type(row) is dict and not self._budget.names_written_file(row):
             # The allowance for each row bounds their number.
             self._free_bytes -= estimate_copy_size(row) + KIB
             self._free_bytes -= sum(map(sys.getsizeof, row.values()))

@@ -25,11 +25,13 @@ from headrace.executor.failures.tracebacks import format_message, format_traceba
 from headrace.executor.process.allocator import retain_large_blocks, return_large_blocks
 from headrace.executor.process.observation import ImportObserver
 from headrace.executor.state_checks.isolation import split_record
+from headrace.executor.state_checks.reused_files import ReusedFileGuard
 from headrace.libc import release_free_memory
 from headrace.protocol.messages.executor import (
     AttemptsFailed,
     Configure,
     DiscardAttempts,
+    ExecutorFault,
     ExecutorMessage,
     GrantBlock,
     MarkUnits,
@@ -99,10 +101,17 @@ class ExecutorContext:
         config = self._inbox.popleft()
         assert isinstance(config, Configure)
         self.config: Configure = config
+        self.reused_files = ReusedFileGuard(
+            Path(config.module_directory).parent / "reused-files",
+            config.stages,
+            lambda: self.stage_name,
+            lambda e: self.channel.send(ExecutorFault(sanitize_text(str(e)), is_permanent=True)),
+        )
         self.retry_budget = RetryBudget(
             config.budget_bytes // _COPY_BUDGET_DIVISOR,
             lambda: self.status.read_status().attempt_id,
             lambda error, key: self.history.record_failure(self.get_stage_offset(), error, key),
+            names_written_file=lambda row: bool(self.reused_files.list_written_paths(row)),
         )
         self._cpu_s = self._flush_s = 0.0
         self._failure_count = 0

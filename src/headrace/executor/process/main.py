@@ -93,6 +93,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
             exit_if_forked()
         if runs_user_code:
             retain_large_blocks(context.config.budget_bytes)
+            context.reused_files.install_audit_hook()
         if any(stage.max_concurrency for stage in context.config.stages):
             start_share_watchdog(context.status)
         context.network.observe_children()

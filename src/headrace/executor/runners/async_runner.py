@@ -411,7 +411,8 @@ class AsyncRunner:
                 if is_last:
                     self._leave_flight(call)
                 # Another call may reuse a buffer of the row while it waits.
-                row = isolate_row(dict(row))
+                row, segment = isolate_row(dict(row)), call.segment
+                self._context.reused_files.record_output(row, segment.input_id, segment.attempt_id)
                 written = self._loop.create_future()
                 self._post(partial(self._write_row, call, index, row, is_last, written))
                 await written

@@ -140,6 +140,8 @@ class RowRunner:
                 elif type(row) is Columns:
                     self._output.append_columns(row, 0, row.row_count)
                 else:
+                    if not self._feeds_writer:
+                        context.reused_files.record_output(row, segment.input_id, self._attempt_id)
                     self._output.append_record(convert_tensors(row) if self._feeds_writer else row)
                 del row  # Otherwise two rows exist while a generator makes the next.
             if self._is_dry_run:
@@ -242,6 +244,8 @@ class RowRunner:
             self._is_diverted = False
             return False  # A value that cannot be pickled can still reach a fused stage.
         self._is_diverted = True
+        context = self._context
+        context.reused_files.record_output(row, context.input_id, self._attempt_id, index)
         return True
 
     def _begin_requeue(self) -> None:

@@ -1,0 +1,147 @@
+"""Finding a stage that overwrites a file which a queued row names. See journal/bugs/reused-file.md.
+
+That is harmless unless a stage in another executor reads the file. So the writing executor only
+leaves a marker in the run's directory, and the reading one stops the job.
+"""
+
+import contextlib
+import hashlib
+import json
+import os
+import stat
+import sys
+import zlib
+from collections import OrderedDict
+from collections.abc import Callable, Sequence
+from pathlib import Path, PurePath
+from typing import Any, NamedTuple
+
+from headrace.batch.columns import Row
+from headrace.errors import StageContractError
+from headrace.executor.process.observation import open_unobserved
+from headrace.protocol.messages.job import StageSpec
+from headrace.units import KIB
+
+_MAX_PATH_COUNT = 4096
+_MAX_PATH_LENGTH = 4096
+# A stage that reads such files meets one of the first few.
+_MAX_MARKER_COUNT = 64
+# A file's checksum covers this much of its start and of its end.
+_SAMPLE_BYTES = 16 * KIB
+
+
+class _Content(NamedTuple):
+    checksum: int
+    input_id: str
+    attempt_id: int
+
+
+class ReusedFileGuard:
+    """Sees the opens of Python code.
+
+    Args:
+        marker_directory: Shared by the executors of a run. It exists only once there is a marker.
+        report_error: Gets each error before it is raised in a stage, which may catch it.
+    """
+
+    def __init__(
+        self,
+        marker_directory: Path,
+        stages: Sequence[StageSpec],
+        get_stage_name: Callable[[], str],
+        report_error: Callable[[StageContractError], None],
+    ) -> None:
+        self._marker_directory = str(marker_directory)
+        self._stage_names = [stage.name for stage in stages]
+        self._get_stage_name = get_stage_name
+        self._report_error = report_error
+        # The paths that were truncated since a row named them, as the stage spelled it.
+        self._written_paths: OrderedDict[str, None] = OrderedDict()
+        # By absolute path: the file as it was when a row last left with its name.
+        self._contents: OrderedDict[str, _Content] = OrderedDict()
+        self._markers: set[tuple[str, int]] = set()
+
+    def install_audit_hook(self) -> None:
+        def observe_event(event: str, arguments: tuple[Any, ...]) -> None:
+            if event == "open" and not isinstance(arguments[0], int):
+                self.observe_open(os.fsdecode(arguments[0]), arguments[2])
+
+        sys.addaudithook(observe_event)
+
+    def observe_open(self, path: str, flags: int) -> None:
+        """Raise `StageContractError` if the current stage is about to read a marked file."""
+        if flags & os.O_TRUNC:
+            _store_newest(self._written_paths, path, None)
+        elif not (flags & os.O_WRONLY or path in self._written_paths):
+            self._check_read(path)
+
+    def list_written_paths(self, row: Row) -> list[str]:
+        """Return the values of `row` that name a file which this process has just written."""
+        if not self._written_paths or type(row) is not dict:
+            return []
+        texts = (str(value) for value in row.values() if isinstance(value, str | PurePath))
+        return [t for t in texts if len(t) <= _MAX_PATH_LENGTH and t in self._written_paths]
+
+    def record_output(self, row: Row, input_id: str, attempt_id: int, stage_count: int = 0) -> None:
+        """Note that `row` leaves for a queue, after the first `stage_count` stages or else all."""
+        for text in self.list_written_paths(row) if self._written_paths else ():
+            self._written_paths.pop(text, None)
+            with contextlib.suppress(OSError):  # The stage has deleted it.
+                path = os.path.abspath(text)
+                content = _Content(_compute_checksum(path), input_id, attempt_id)
+                previous = self._contents.get(path, content)
+                _store_newest(self._contents, path, content)
+                is_retry = previous.input_id == input_id and previous.attempt_id != attempt_id
+                if previous.checksum != content.checksum and not is_retry:
+                    self._mark_path(path, stage_count or len(self._stage_names))
+
+    def _mark_path(self, path: str, stage_count: int) -> None:
+        """Each line of a marker has the stages that have read the file in time."""
+        marker_count = sum(count == stage_count for _, count in self._markers)
+        if marker_count < _MAX_MARKER_COUNT and (path, stage_count) not in self._markers:
+            self._markers.add((path, stage_count))
+            os.makedirs(self._marker_directory, exist_ok=True)
+            with open(self._get_marker_path(path), "a") as file:
+                file.write(json.dumps(self._stage_names[:stage_count]) + "\n")
+
+    def _check_read(self, path: str) -> None:
+        if not os.access(self._marker_directory, os.F_OK):
+            return
+        try:
+            marker_path = self._get_marker_path(os.path.abspath(path))
+            if not os.access(marker_path, os.F_OK):
+                return
+            *lines, _ = Path(marker_path).read_text().split("\n")
+        except OSError:
+            return
+        reader_name = self._get_stage_name()
+        for names in map(json.loads, lines):
+            if reader_name not in names:
+                error = StageContractError(
+                    f"stage {reader_name!r} reads {path}, which {' or '.join(map(repr, names))} "
+                    "overwrites while earlier rows that name it may still be queued, so rows can "
+                    "get the content of later ones. Write one file per row, or pass the bytes. "
+                    "Rows that this job has committed may be wrong."
+                )
+                self._report_error(error)
+                raise error
+
+    def _get_marker_path(self, path: str) -> str:
+        return os.path.join(self._marker_directory, hashlib.sha256(os.fsencode(path)).hexdigest())
+
+
+def _store_newest(items: OrderedDict[str, Any], key: str, value: object) -> None:
+    items.pop(key, None)
+    items[key] = value
+    if len(items) > _MAX_PATH_COUNT:
+        items.popitem(last=False)
+
+
+def _compute_checksum(path: str) -> int:
+    """A FIFO or a device is not opened."""
+    if not stat.S_ISREG(os.stat(path).st_mode):
+        raise FileNotFoundError(path)
+    with open_unobserved(path, "rb") as file:
+        head, size_bytes = file.read(_SAMPLE_BYTES), file.seek(0, os.SEEK_END)
+        file.seek(max(len(head), size_bytes - _SAMPLE_BYTES))
+        return zlib.crc32(b"%d:%b%b" % (size_bytes, head, file.read(_SAMPLE_BYTES)))

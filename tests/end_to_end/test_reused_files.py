@@ -1,0 +1,88 @@
+"""A stage that overwrites a file which a queued row names."""
+
+import sqlite3
+from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
+
+import headrace as hr
+
+pytestmark = pytest.mark.slow
+
+ROW_COUNT = 20
+
+
+def build_writer(directory):
+    def write_frames(row):
+        for index in range(ROW_COUNT):
+            (path := directory / f"frame-{row['item']}").write_text(str(index))
+            yield {"path": str(path), "index": index}
+
+    return write_frames
+
+
+def read_frame(row):
+    return {"text": Path(row["path"]).read_text()}
+
+
+@pytest.mark.parametrize("variant", ["generator", "async", "filtered", "inputs", "caught", "batch"])
+def test_reading_a_reused_file_in_another_executor_fails_the_job(tmp_path, variant):
+    write_frames = build_writer(tmp_path)
+
+    async def write_frames_async(row):
+        for output_row in write_frames(row):
+            yield output_row
+
+    def write_frame(row):
+        (path := tmp_path / "frame").write_text(str(row["item"]))
+        return {"path": path}
+
+    def read_without_errors(row):
+        with suppress(Exception):
+            return read_frame(row)
+        return {"text": ""}
+
+    def read_frames(batch):
+        return {"text": [Path(path).read_text() for path in batch["path"]]}
+
+    rows = hr.from_items([0]).flat_map(write_frames_async if variant == "async" else write_frames)
+    if variant == "inputs":
+        rows = hr.from_items(range(200)).map(write_frame, max_concurrency=1)
+    elif variant == "filtered":
+        rows = rows.filter(lambda _: True)
+    # `max_concurrency` keeps the stages from being fused.
+    read = read_without_errors if variant == "caught" else read_frame
+    rows = (
+        rows.map_batches(read_frames) if variant == "batch" else rows.map(read, max_concurrency=1)
+    )
+
+    with hr.LocalCluster(memory="768MiB", cpus=1) as cluster:
+        job = cluster.client.submit(rows.write_delta(tmp_path / "table"))
+        with pytest.raises(hr.JobFailedError, match="Write one file per row"):
+            job.wait(120)
+
+
+@pytest.mark.parametrize("variant", ["unread", "one per row", "appended", "database"])
+def test_harmless_writes_are_accepted(run_pipeline, tmp_path, variant):
+    def write_rows(_row):
+        for index in range(ROW_COUNT):
+            path = tmp_path / f"file-{index * (variant == 'one per row')}"
+            if variant == "database":
+                with closing(sqlite3.connect(path, timeout=60)) as database, database:
+                    database.execute(f"CREATE TABLE IF NOT EXISTS t{index} (value)")
+            else:
+                with path.open("a" if variant == "appended" else "w") as file:
+                    file.write(f"{index}\n")
+            yield {"path": str(path), "index": index}
+
+    def read_row(row):
+        if variant != "unread":
+            Path(row["path"]).read_bytes()
+        return {"index": row["index"]}
+
+    rows, errors = run_pipeline(
+        hr.from_items([0]).flat_map(write_rows).map(read_row, max_concurrency=1)
+    )
+
+    assert (rows, errors) == ({"0": [{"index": index} for index in range(ROW_COUNT)]}, {})

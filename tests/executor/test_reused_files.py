@@ -1,0 +1,63 @@
+import os
+from contextlib import nullcontext
+
+import pytest
+
+from headrace.errors import StageContractError
+from headrace.executor.failures.retries import RetryBudget, start_generator
+from headrace.executor.state_checks.reused_files import ReusedFileGuard
+from headrace.protocol.messages.executor import RunTask
+from headrace.protocol.messages.job import StageSpec
+
+
+def create_guard(directory, *stage_names):
+    """Return the guard of an executor whose last stage is running."""
+    stages = [StageSpec(name=name, kind="map") for name in stage_names]
+    return ReusedFileGuard(directory / "markers", stages, lambda: stage_names[-1], lambda _: None)
+
+
+def write_file(guard, path, text):
+    guard.observe_open(str(path), os.O_WRONLY | os.O_TRUNC)
+    path.write_text(text)
+    return {"path": path}
+
+
+@pytest.mark.parametrize(
+    ("text", "input_id", "attempt_id", "is_refused"),
+    [("b", "x", 1, True), ("b", "y", 2, True), ("b", "x", 2, False), ("a", "y", 2, False)],
+    ids=["same-attempt", "other-input", "retry", "same-content"],
+)
+def test_second_write_is_refused_if_it_changes_the_file_of_another_row(
+    tmp_path, text, input_id, attempt_id, is_refused
+):
+    writer, path = create_guard(tmp_path, "write"), tmp_path / "file"
+    writer.record_output(write_file(writer, path, "a"), "x", 1)
+    writer.record_output(write_file(writer, path, text), input_id, attempt_id)
+
+    with pytest.raises(StageContractError) if is_refused else nullcontext():
+        create_guard(tmp_path, "read").observe_open(str(path), os.O_RDONLY)
+
+
+def test_fused_stage_may_read_a_reused_file_until_its_rows_are_diverted(tmp_path):
+    guard, path = create_guard(tmp_path, "write", "read"), tmp_path / "file"
+    for text in "ab":
+        guard.record_output(write_file(guard, path, text), "x", 1)
+    guard.observe_open(str(path), os.O_RDONLY)
+
+    guard.record_output(write_file(guard, path, "c"), "x", 1, stage_count=1)
+
+    with pytest.raises(StageContractError):
+        create_guard(tmp_path, "read").observe_open(str(path), os.O_RDONLY)
+
+
+def test_generator_of_a_restarted_input_does_not_run_ahead_of_a_file_that_it_yields(tmp_path):
+    guard = create_guard(tmp_path, "write")
+    budget = RetryBudget(names_written_file=lambda row: bool(guard.list_written_paths(row)))
+    budget.begin_task(RunTask(0, [], 1, is_retry=True))
+
+    def write_frames(_row):
+        return (write_file(guard, tmp_path / "file", text) for text in "abc")
+
+    rows = start_generator(write_frames, budget, lambda: None, {})
+
+    assert [row["path"].read_text() for row in rows] == ["a", "b", "c"]
