@@ -1,5 +1,7 @@
 """Files that a stage writes or reads, whose role the engine cannot know."""
 
+import subprocess
+
 import pytest
 
 import headrace as hr
@@ -11,7 +13,8 @@ from tests.end_to_end.test_stage_processes import read_columns
 def test_next_stage_reads_a_reused_file_as_it_was_at_the_yield(tmp_path):
     def write_frames(_row):
         for index in range(20):
-            (path := tmp_path / "frame").write_text(str(index))
+            path = tmp_path / "frame"
+            subprocess.run(["sh", "-c", f'printf {index} > "$0"', path], check=True)
             yield {"path": str(path)}
 
     def read_frame(row):
