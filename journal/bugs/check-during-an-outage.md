@@ -15,3 +15,10 @@ Waiting while the stage's circuit is open was not built. A circuit opens only af
 The coordinator then gets the same messages as from a healthy worker whose sample can never run again, which must commit. The file's last two tests differ only in values that nobody has seen.
 
 **Test.** `tests/coordinator/test_check_outages.py`.
+
+## A slow store did the same to a first job
+
+The same test limited the store to 2 MB/s. The ballots of all six workers waited behind their own uploads, the election timed out without one, and all joined unchecked: 600 to 700 of 3,600 rows were wrong.
+
+The election's timeout now stands still while most voters report that they await an upload. Without any ballot, an error that may be an outage extends it to the job's 10 minutes.
+Uploading ballots first was not built, because the uploader's order is what makes a report durable.

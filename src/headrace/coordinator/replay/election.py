@@ -18,7 +18,7 @@ from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.runner import TrialContext, remove_fields
 from headrace.coordinator.replay.samples import Outputs, Sample
 from headrace.coordinator.scheduling.electorate import count_missing_votes
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S
 
 # For each stage. Its other workers are checked against the result, like any that joins later.
 MAX_VOTER_COUNT = 7
@@ -48,6 +48,8 @@ class _Voter:
     is_late: bool = False
     # Its latest ballot did not fit in a budget, which no outage explains.
     is_too_small: bool = False
+    # Its latest ballot has failed as in an outage.
+    may_be_outage: bool = False
 
 
 class ElectionResult(NamedTuple):
@@ -123,6 +125,8 @@ class Election:
         if not all(self._voter_ids.values()):
             self._progress_s = time_s  # The job waits for a worker.
             return None
+        if self._awaits_store():
+            self._progress_s = time_s
         has_timed_out = time_s >= self._progress_s + self.timeout_s
         if has_timed_out:
             self._progress_s = time_s
@@ -136,6 +140,8 @@ class Election:
         if not all(voter_ids.values()):
             # An outage must not switch the comparison off.
             failure_s = min(voter.failure_s for voter in self._voters.values())
+            may_be_outage = any(voter.may_be_outage for voter in self._voters.values())
+            has_timed_out &= not may_be_outage or time_s >= failure_s + OUTAGE_TIMEOUT_S
             is_final = has_timed_out or get_working_time() > failure_s + MIN_OUTAGE_TIMEOUT_S
             return ElectionResult([], {}, set()) if is_final else None
         if result := self._find_majority(ballots, voter_ids):
@@ -183,6 +189,15 @@ class Election:
             for key in worker_ids
         }
 
+    def _awaits_store(self) -> bool:
+        """Return whether most voters have unfinished ballots behind uploads of their own."""
+        keys = (key for key, voter in self._voters.items() if not self._is_ready(voter.ballot))
+        heartbeats = filter(None, map(self._context.heartbeats.get, keys))
+        count = sum(
+            bool(h.is_writer_stalled or h.overdue_upload_s or h.is_flushing) for h in heartbeats
+        )
+        return 2 * count > len(self._voters)
+
     def _rank_voter(self, worker_id: str) -> tuple[int, int, str]:
         missing_count = sum(not self._has_share((index, worker_id)) for index in self._limits)
         return missing_count, *_rank_worker(worker_id)
@@ -222,6 +237,7 @@ class Election:
         has_shares = all(map(self._has_share, self._list_shares(worker_id, voter)))
         if not ballot.advance(self._repetition_count if has_shares else 0):
             voter.is_too_small = bool(ballot.failure and ballot.failure.kind == "oversized")
+            voter.may_be_outage = bool(ballot.failure and ballot.failure.may_be_outage)
             self._discard_ballot(voter)
         elif previous_state != (bool(ballot.outputs), ballot.repetition_count):
             self._progress_s, voter.is_late = context.time_s, False
