@@ -26,7 +26,7 @@ With over 7 workers, the voters are a sample too, and all of them may differ.
 ## Every input is confirmed
 
 The sample of 4 inputs is gone. Each voter runs all inputs of the bundle, in groups that double, so a table's first row ends the work early. Inputs that fail on a voter run again after the others.
-A voter that is outvoted, cannot run two groups in a row, or returns no call for 15 s and three mean calls, gets a substitute among the same 7 workers.
+A voter that is outvoted, cannot run the remaining inputs, or returns no call for 15 s and three mean calls, gets a substitute among the same 7 workers.
 With every 10th input having a row and one of three workers differing, 3 of 3 jobs of real processes have 20 of 20 rows; they had 14 to 16.
 
 **Cost.** Until a table's first row, each input runs twice with 2 or 3 workers, and 4 times with 6 or more. If the stages have different workers, each vote runs it once for each such set.

@@ -272,7 +272,7 @@ class Election:
             voter.ballot and not voter.ballot.repetition_count
         ):
             for other in others:
-                other.failure_s, other.retry_s = math.inf, -math.inf
+                other.failure_s, other.retry_s, other.is_late = math.inf, -math.inf, False
 
     def _discard_ballot(self, voter: _Voter) -> None:
         time_s = self._context.time_s

@@ -60,7 +60,6 @@ class _Vote:
     failed_positions: BitMap = field(default_factory=BitMap)
     group_count: int = MAX_FIRST_GROUP_COUNT
     election: Election | None = None
-    has_last_group_failed: bool = False
     has_substitute: bool = False
 
 
@@ -135,15 +134,16 @@ class EmptyOutputCheck:
             self.disputed_positions.update(positions)
             self._disputing_votes.append(vote)
             vote.election = None
+        elif (result and result.routes) or (
+            vote.unstarted_positions and (result or election.has_failed)
+        ):
+            for item in outputs if result and result.routes else [{}]:
+                vote.failed_positions.update(set(election.sample.positions) - item.keys())
+            self._start_group(vote)
         elif result is None:
             if self._is_silent(vote):
                 self._add_substitute(vote)
             return False
-        elif result.routes or (vote.unstarted_positions and not vote.has_last_group_failed):
-            for item in outputs or [{}]:
-                vote.failed_positions.update(set(election.sample.positions) - item.keys())
-            vote.has_last_group_failed = not result.routes
-            self._start_group(vote)
         else:
             vote.election = None
             self._add_substitute(vote)
