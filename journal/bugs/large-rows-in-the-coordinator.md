@@ -23,3 +23,9 @@ Structure, integers, text and floats that are not finite are hashed, so they are
 **Limit.** The coordinator still decodes one whole row, which takes about four times its size. A row of 500 MB would therefore pass 2 GB.
 
 **Test.** `tests/table/test_large_values.py`.
+
+## Many long error entries
+
+The same test found 2,234 MiB with 200,000 messages of 4 kB and a store outage of 150 s. A worker whose inputs fail uploads nothing, so nothing stopped it, and all entries went into one commit.
+No input is now leased while 32 MiB of entries await a commit. With an outage of 100 s the peak is 1,794 MiB, of which 1,254 are the records of failures that await a retry. Those are bounded by their number, not their bytes.
+`tests/coordinator/test_commit_backlog.py` tests it.

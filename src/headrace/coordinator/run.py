@@ -421,7 +421,8 @@ class Run:
         if time_s >= self._recovery_end_s:
             self._watch.advance(time_s)
             self._failures.issue_due_leases(time_s)
-            self.scheduler.dispatch_leases(time_s)
+            if not any(table.commits.is_full for table in self.tables):
+                self.scheduler.dispatch_leases(time_s)
             self._pairing.schemas = tuple([table.outcomes.schema for table in self.tables])
             self._pairing.send_assignments(
                 time_s, self.scheduler.list_isolated_workers(), is_ending=self.scheduler.is_ending

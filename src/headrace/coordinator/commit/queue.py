@@ -11,10 +11,13 @@ from headrace.coordinator.scheduling.pending_tables import unite_positions
 from headrace.protocol.messages.control import ResolveBundle
 from headrace.protocol.messages.observation import Observation
 from headrace.protocol.messages.outcome import Bundle, ErrorEntry, TypeCheck
+from headrace.units import MIB
 
 # Commits are spaced by this share of the elapsed time, so that a long job's log stays short.
 INTERVAL_SHARE = 0.02
 MAX_INTERVAL_S = 1.0
+# A commit copies its entries several times. Unlike bundles, they do not hold up their workers.
+MAX_ERROR_BYTES = 32 * MIB
 
 
 class CommitQueue:
@@ -35,6 +38,7 @@ class CommitQueue:
         self._run_id = run_id
         self._outbox = outbox
         self._queued = Commit(job_id, [], [])
+        self._queued_error_bytes = 0
         self._in_flight: Commit | None = None
         # By bundle id: the worker that reported it, and its positions that are not committed.
         self._pending: dict[str, tuple[str, BitMap]] = {}
@@ -57,6 +61,11 @@ class CommitQueue:
             or self._queued.errors
             or self._replacements.held_positions
         )
+
+    @property
+    def is_full(self) -> bool:
+        """Whether no further input should start until the next commit has."""
+        return self._queued_error_bytes > MAX_ERROR_BYTES
 
     @property
     def held_count(self) -> int:
@@ -97,6 +106,7 @@ class CommitQueue:
                 self._replacements.add_error(entry)
             else:
                 self._queued.errors.append(entry)
+                self._queued_error_bytes += len(entry.message) + len(entry.traceback)
 
     def start_commit(
         self,
@@ -115,7 +125,7 @@ class CommitQueue:
             type_check = None
         if self._in_flight is not None or (self.is_flushed and not type_check):
             return
-        is_urgent = is_urgent or type_check is not None
+        is_urgent = is_urgent or type_check is not None or self.is_full
         interval_s = 0 if is_urgent else min(INTERVAL_SHARE * elapsed_s, MAX_INTERVAL_S)
         if elapsed_s < self._last_start_s + interval_s:
             return
@@ -132,6 +142,7 @@ class CommitQueue:
             commit.observations, commit.table_index = self._list_observations(), self._table_index
             self._outbox.add_command(commit)
             self._in_flight, self._queued = commit, Commit(commit.job_id, [], [])
+            self._queued_error_bytes = 0
 
     def finish_commit(self) -> list[Bundle]:
         """Acknowledge and return the bundles of the commit in flight, which is now durable."""
