@@ -11,6 +11,7 @@ from headrace.protocol.messages.status import (
     EventKind,
     HistoryEvent,
     InputLosses,
+    JobFailures,
     JobHistory,
     LogRecord,
     WorkerLifecycle,
@@ -56,7 +57,7 @@ class EventHistory:
         self.event_counts = Counter(saved.event_counts)
         self.repeated_count = saved.repeated_count
         self.has_uncounted_repeats = saved.has_uncounted_repeats
-        self.input_losses = saved.input_losses
+        self.input_losses, self.failures = saved.input_losses, saved.failures
         self.unchecked_worker_count = saved.unchecked_worker_count
         self.has_unsaved_changes = False
         self._get_time_s = get_time_s
@@ -227,12 +228,17 @@ class EventHistory:
         self.has_unsaved_changes |= losses != self.input_losses
         self.input_losses = losses
 
+    def set_failures(self, failures: JobFailures | None) -> None:
+        self.has_unsaved_changes |= failures != self.failures
+        self.failures = failures
+
     def compute_peak_share(self) -> float:
         """Return the highest ratio of memory to budget on any worker."""
         return max(map(_compute_peak_share, self._workers.values()), default=0.0)
 
     def close(self) -> None:
         """End all incidents, and mark the workers that served the job until its end."""
+        self.failures = None
         for kind, stage in list(self._incidents):
             self.end_incident(kind, stage=stage)
         for worker_id in self.list_active_workers():
@@ -248,6 +254,7 @@ class EventHistory:
             repeated_count=self.repeated_count,
             has_uncounted_repeats=self.has_uncounted_repeats,
             input_losses=self.input_losses,
+            failures=self.failures,
             unchecked_worker_count=self.unchecked_worker_count,
         )
 

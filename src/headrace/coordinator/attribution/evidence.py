@@ -62,7 +62,7 @@ class StageEvidence:
         self.transient_counts: Counter[str] = Counter()
         self._context = context
         # By error type. It rises while canaries are refused at random, and counts likewise.
-        self._refusal_counts: Counter[str] = Counter()
+        self.refusal_counts: Counter[str] = Counter()
         self._input_count = 0
         self._random = Random(0)
         # The size of a round under refusals, and that of the latest round until its check.
@@ -98,7 +98,7 @@ class StageEvidence:
     @property
     def is_throttled(self) -> bool:
         """Whether several recent checks have had failed canaries."""
-        return self._refusal_counts.total() > _REFUSAL_INCREMENT
+        return self.refusal_counts.total() > _REFUSAL_INCREMENT
 
     def hold_input(self, report: FailedInput) -> None:
         if report.position in self.summarized.positions:
@@ -115,10 +115,10 @@ class StageEvidence:
     def record_refusals(self, error_types: set[str]) -> None:
         """Take the error types of the canaries that failed in one check."""
         self.transient_counts |= Counter(error_types)
-        for error_type in self._refusal_counts.keys() | error_types:
-            count = self._refusal_counts[error_type]
+        for error_type in self.refusal_counts.keys() | error_types:
+            count = self.refusal_counts[error_type]
             count += _REFUSAL_INCREMENT if error_type in error_types else -1
-            self._refusal_counts[error_type] = min(max(count, 0), _MAX_REFUSAL_COUNT)
+            self.refusal_counts[error_type] = min(max(count, 0), _MAX_REFUSAL_COUNT)
 
     def record_outage(self, success_time_s: float, time_s: float, *, may_be_quota: bool) -> None:
         """Note that the stage is down, and has last worked at `success_time_s`.
@@ -341,7 +341,7 @@ class StageEvidence:
             if len(counted) > (_MAX_SLOW_FAILURE_COUNT if is_slow else MAX_FAILURE_COUNT):
                 return True
         if transient_count := self.transient_counts.get(error_type):
-            refusal_count = self._refusal_counts[error_type]
+            refusal_count = self.refusal_counts[error_type]
             min_count += _TRANSIENT_FACTOR * max(transient_count, refusal_count, other_row_count)
         # If many inputs have failed and none has recovered, their rows need no comparison.
         return row_keys.count(known_keys[-1]) + row_keys.count(None) >= min_count and (

@@ -10,6 +10,7 @@ from headrace.coordinator.attribution.evidence import StageEvidence
 from headrace.coordinator.attribution.losses import Death
 from headrace.coordinator.attribution.records import FailureRecord, PolicyContext
 from headrace.coordinator.attribution.rounds import RESUMPTION_ADVICE, StageRounds
+from headrace.coordinator.attribution.saved_failures import SavedFailures
 from headrace.protocol.messages.control import AttemptOptions, AttemptRole, CanaryResult, Heartbeat
 from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S, FailedInput, Failure
 from headrace.protocol.messages.outcome import Bundle
@@ -40,6 +41,7 @@ class FailurePolicy:
             StageRounds(context, self.escalation, tree.write_index, 1 << table_index)
             for table_index in iterate_tables(tree.table_mask)
         ]
+        self._saved = SavedFailures(context, [stage.inputs for stage in self._stages])
         # The inputs whose confirming attempt has started beside a stalled call.
         self._stalled = BitMap()
         # The number of inputs without an outcome, and when it has last changed.
@@ -118,6 +120,7 @@ class FailurePolicy:
         """
         context = self._context
         context.advanced.add(position)
+        self._saved.forget_positions(BitMap([position]))
         context.deadline.record_progress()
         self.escalation.deaths.record_progress(position)
         self.escalation.suspects.update_suspects()
@@ -179,9 +182,10 @@ class FailurePolicy:
 
     def handle_tick(self, time_s: float) -> None:
         self._context.deadline.handle_tick(time_s)
+        self._saved.handle_tick(time_s)
         self.escalation.handle_tick(time_s)
         leases = self._context.leases
-        failed = self._context.held | leases.exclusive | self._stalled
+        failed = self._context.held | leases.exclusive | self._stalled | self._saved.positions
         failed = failed.union(*(stage.inputs.summarized.positions for stage in self._stages))
         has_work = leases.is_open or not leases.outstanding <= failed
         if len(leases.outstanding) != self._outstanding_count:
@@ -304,6 +308,7 @@ class FailurePolicy:
         for stage in self._stages:
             stage.inputs.summarized.take_summaries(positions)
         self.escalation.forget_positions(positions)
+        self._saved.forget_positions(positions)
         self._stalled -= positions
         if positions := positions & context.recorded:
             context.recorded -= positions
@@ -319,6 +324,7 @@ class FailurePolicy:
         record, stage = context.open_record(report.position, report), self._get_stage(report)
         if failure.stage != stage.spec.name:
             report.failure = failure = replace(failure, stage=stage.spec.name)
+        self._saved.restore_record(record, stage.spec, failure)
         if record.attempt_count:
             report.failure = failure = replace(failure, row_key=record.find_row_key(failure))
             stage.compare_rows(record, failure)

@@ -8,6 +8,7 @@ from typing import Literal, TypeVar
 from msgspec import Struct, field
 
 from headrace.errors import ConfigurationError
+from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import WorkerSpec
 from headrace.protocol.messages.outcome import ErrorEntry
 from headrace.protocol.messages.reports import StageCounters
@@ -96,6 +97,23 @@ class InputLosses(Struct, frozen=True):
     deaths: list[LostAttempts] = []
 
 
+class InputFailures(Struct, frozen=True):
+    """The evidence against one input, in its turn for the tables of `table_mask`."""
+
+    table_mask: int
+    attempt_count: int
+    # Each failure without its texts, and how long before the last one's end it began and ended.
+    counted: list[tuple[Failure, float, float]]
+
+
+class JobFailures(Struct, frozen=True):
+    # The positions are valid only in this run.
+    run_id: str
+    inputs: dict[int, InputFailures]
+    # For each stage of the failure policy, by error type: the counts of valid inputs and canaries.
+    error_counts: list[tuple[dict[str, int], dict[str, int]]]
+
+
 class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     """The newest events of each kind, oldest first, and the workers that have served the job."""
 
@@ -107,6 +125,7 @@ class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     # An event has repeated an unknown number of inputs, so `repeated_count` is a lower bound.
     has_uncounted_repeats: bool = False
     input_losses: InputLosses | None = None
+    failures: JobFailures | None = None
     # The workers that have joined when their rows could be compared with none of the table.
     unchecked_worker_count: int = 0
 
