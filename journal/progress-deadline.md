@@ -56,3 +56,13 @@ The slowest jobs have 40 invalid inputs that raise the quota's error, and so nee
 **A broken worker in a small job.** It failed all five inputs, the three probes met invalid inputs or that worker, and the job stopped after 0.5 s. With several workers, an exception now needs failed probes of up to 8 inputs, each preferably on a worker on which it has not failed.
 
 **The two that stop** have an outage of 400 s that starts before any call has succeeded. For 15 s that is identical to a wrong address, which a job reports instead of waiting for 10 minutes.
+
+## What the deadline does not decide
+
+| Row of the known issues | Why |
+|---|---|
+| An input that kills its worker late, under churn | Its losses all come equally long after its start. So do those of a valid input on workers with a fixed lifetime, which must get no entry and stop no job |
+| An invalid row with a random value and no index takes 200 attempts | Its reports equal those of a valid input that fails at another row each time. Each failure counts, so the attempts are bounded |
+| An outage of only some inputs, or of a call that canaries skip | Until it ends, the reports equal those of invalid inputs. Any wait only moves that limit, and delays every job with an invalid input |
+| All inputs get 404 for over 15 s before any has worked | The reports equal those of wrong URLs |
+| Five timeouts after a valid input has recovered from a hang | Two timeouts are what that valid input could have had too |
