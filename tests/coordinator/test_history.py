@@ -80,6 +80,7 @@ def test_failed_link_to_a_live_worker_is_a_partition():
     cluster = start_cluster(100, "ab")
     cluster.send_heartbeat("b")
     cluster.send_heartbeat("a", unreachable_worker_ids=["b"])
+    cluster.send_heartbeat("b")
     cluster.advance_time(1, step_s=1)
 
     cluster.send_heartbeat("b")
