@@ -108,6 +108,25 @@ def test_writer_that_takes_no_rows_cannot_deliver_although_no_input_is_whole(poo
     assert (tracker.measure_undelivered_time(), tracker.awaits_disk) == (40, not awaits_store)
 
 
+@pytest.mark.parametrize(("step_s", "process_state"), [(0, "sleeping"), (3, "running")])
+def test_writer_that_takes_rows_during_an_outage_does_not_await_its_disk(
+    pools, step_s, process_state
+):
+    pool = pools[-1]
+    context, flow, writer = pool.context, pool.flow, pool.executors[0]
+    tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
+    pool.dispatch_listener([Segment(1, 1, "a", (), 1, 0, 0)])
+    tracker.close_bundle_if_due(is_ending=False, expects_rows=False)
+    context.now_s += 40
+    writer.add_task(RunTask(2, [Segment(2, 2, "b", (), 1, 0, 0)], 1))
+    sample = ExecutorSample(ExecutorStatus(step=1, activity=0), 0, process_state)
+
+    for elapsed_s in (0, step_s):
+        writer.record_sample(sample, elapsed_s)
+
+    assert (tracker.measure_overdue_upload(), tracker.awaits_disk) == (40, False)
+
+
 @pytest.mark.parametrize(("min_age_s", "expected_s"), [(1, 5), (16, 17)])
 def test_bundle_closes_at_the_assigned_age_within_the_limit_of_files(pools, min_age_s, expected_s):
     pool = pools[-1]

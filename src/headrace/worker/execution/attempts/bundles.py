@@ -48,6 +48,8 @@ _FLUSH_TIMEOUT_S = 10.0
 # An upload is overdue after this long and this many times the longest recent one, if the writer
 # has used less than this share of a core meanwhile.
 _OVERDUE_S, _OVERDUE_FACTOR, _MAX_OVERDUE_CPU_SHARE = 5.0, 4, 0.05
+# A writer takes rows during an outage of the store too, but its steps do not sleep for this long.
+_MIN_DISK_WAIT_S = 1.0
 # A stalled writer cannot deliver once it is also slower than this.
 _MIN_UPLOAD_BYTES_PER_S = MIB
 # Held bundles are remembered up to this share of the memory budget.
@@ -149,8 +151,12 @@ class BundleTracker:
     @property
     def awaits_disk(self) -> bool:
         """Whether a writer that waits does so in its own thread, which uses only local files."""
-        statuses = [item.status for item in self._pool.executors] if self._pool else []
-        return any(item.activity != IDLE and not item.awaits_store for item in statuses)
+        return any(
+            item.status.activity != IDLE
+            and not item.status.awaits_store
+            and item.step_s - item.step_running_s - item.step_outage_s >= _MIN_DISK_WAIT_S
+            for item in (self._pool.executors if self._pool else ())
+        )
 
     def measure_overdue_upload(self) -> float:
         """Return `Heartbeat.overdue_upload_s`."""
