@@ -736,8 +736,10 @@ class Run:
         self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
 
     def _is_blocked(self) -> bool:
-        """Return whether a stage has no worker, or an incident has stopped all commits."""
-        if self._list_awaited_stages():
+        """Return whether a stage has no usable worker, or an incident has stopped all commits."""
+        # Before the job's replay has ended, all of its workers are candidates.
+        awaits_admission = self._admissions.is_awaited and not self.tables.replay_count
+        if self._list_awaited_stages() or (awaits_admission and not self.leases.is_complete):
             return True
         has_incident = bool(self._job.history.list_incidents())
         return has_incident and not self._progress.statistics.has_recent_outcomes()
