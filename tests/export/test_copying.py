@@ -7,13 +7,15 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable, write_deltalake
 
 import headrace as hr
 from headrace.export import copying
 from headrace.export.formats.lance import LanceFormat
+from headrace.export.records import CopyTask, ExportSchema
 from headrace.export.source_file import SourceFile
 from headrace.table.delta.table_store import TableStore
-from headrace.table.reading.data_files import open_file
+from headrace.table.reading.data_files import BATCH_BYTES, open_file
 from tests.support.exports import FORMATS, read_export, read_files, read_table
 from tests.support.table_runs import TWO_ROWS, run_job
 
@@ -95,3 +97,21 @@ def test_parallel_decoders_keep_the_order_of_rows(tmp_path, monkeypatch, row_gro
         decoded = pa.concat_tables(SourceFile(path, file, task, decoder_count=3).iterate_rows())
 
     assert decoded["row_index"].to_pylist() == indexes.tolist()
+
+
+def test_null_vectors_are_converted_in_slices_of_bounded_size(tmp_path):
+    row_count, length = 20_000, 1024
+    vectors = pa.array([[0.5] * length] + [None] * (row_count - 1), pa.list_(pa.float32()))
+    rows = pa.table({"input_id": ["a"] * row_count, "row_index": range(row_count)})
+    write_deltalake(tmp_path, rows := rows.append_column("embedding", vectors))
+    [path] = tmp_path.glob("*.parquet")
+    schema = ExportSchema(DeltaTable(tmp_path).schema().to_json(), {"embedding": length})
+    task = CopyTask(
+        table_uri=str(tmp_path), target_uri="/target", format="lance", generation=1, schema=schema
+    )
+
+    with open_file(TableStore(str(tmp_path)), path.name) as file:
+        tables = list(SourceFile(path.name, file, task).iterate_rows())
+
+    assert max(table.nbytes for table in tables) < 2 * BATCH_BYTES
+    assert pa.concat_tables(tables).to_pylist() == rows.to_pylist()

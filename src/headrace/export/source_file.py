@@ -86,7 +86,7 @@ class SourceFile:
         delta_schema = self._export_schema.delta_schema
         file_schema = data_files.build_file_schema(delta_schema)
         vector_names = list_vector_columns(file_schema)
-        for batch in self._iterate_batches():
+        for batch in self._iterate_slices():
             rows = pa.Table.from_batches([batch])
             rows = data_files.conform_rows(rows, delta_schema, file_schema)
             lengths = measure_lengths(rows, vector_names)
@@ -98,6 +98,15 @@ class SourceFile:
             columns = ((rows[field.name], field.type) for field in self.schema)
             arrays = [item if item.type == type_ else item.cast(type_) for item, type_ in columns]
             yield pa.Table.from_arrays(arrays, schema=self.schema)
+
+    def _iterate_slices(self) -> Iterator[pa.RecordBatch]:
+        """A null takes no bytes in the file, but a whole vector in a list of a fixed size."""
+        types = [field.type for field in self.schema if pa.types.is_fixed_size_list(field.type)]
+        row_bytes = sum(item.list_size * item.value_type.byte_width for item in types)
+        for batch in self._iterate_batches():
+            max_bytes = max(data_files.BATCH_BYTES, batch.nbytes)
+            row_count = max(1, max_bytes // row_bytes if row_bytes else len(batch))
+            yield from (batch[i : i + row_count] for i in range(0, len(batch), row_count))
 
     def _iterate_batches(self) -> Iterator[pa.RecordBatch]:
         if not self.is_local:
