@@ -40,3 +40,12 @@ Only what an input needs beyond the finished tasks of its stages now counts towa
 An input that needs an eighth of the budget still fails, so that it cannot fail the job. For the same reason the comparison uses the mean of the finished tasks: against their maximum, the first input that does not fit is seldom much larger.
 
 `tests/worker/test_oversize.py` scripts those sizes, and fails without the change. The failure of the whole job was never reproduced, so its cause remains an inference.
+
+## That rule failed jobs
+
+**Found by** an independent test of the changes. Beside a model of 1,230 MiB in 1,536, one input of 120 MiB among 260 of 95 failed the job, because it exceeded the finished ones by under 32 MiB.
+
+**Fix.** The worker is too small only if the mean finished task would not fit now either. An input whose excess covers the shortfall gets the entry, if it needs 32 MiB in all.
+The test's case of 40 MiB after inputs of 36, with 38 free, now expects that entry.
+
+**Open.** Before any input has finished, a worker has nothing to compare with. If its first input does not fit and needs under 1/8 of the budget, it reports that the stages do not fit.

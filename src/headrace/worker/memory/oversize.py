@@ -16,8 +16,7 @@ from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.execution.pools.supervision import Supervision
 from headrace.worker.execution.pools.write_pool import WritePool
 
-# Stages that leave less than this beyond the need of an ordinary input do not fit the worker, and
-# no small input fails.
+# Stages that leave less than this do not fit the worker, and no small input fails.
 _MIN_INPUT_BYTES = 32 * MIB
 # Inputs below this share of the budget fail only on a worker with steady progress.
 _LARGE_INPUT_SHARE = 1 / 8
@@ -137,9 +136,13 @@ class OversizeReporter:
         if self._measure_progress() <= 0:
             return need_bytes + self.measure_largest_rows() >= self.large_input_bytes
         row_bytes = self._ledger.arena.used_bytes
+        excess_bytes = sum(map(self._measure_excess, work))
+        # If an ordinary input would still fit, the worker has not become too small.
+        is_cause = 0 < request.size_bytes - self._ledger.available_bytes <= excess_bytes
+        own_bytes = need_bytes if is_cause else excess_bytes
         return (
             need_bytes + row_bytes >= self.large_input_bytes
-            or sum(map(self._measure_excess, work)) + row_bytes >= _MIN_INPUT_BYTES
+            or own_bytes + row_bytes >= _MIN_INPUT_BYTES
         )
 
     def _measure_excess(self, work: Suspect) -> float:
