@@ -43,7 +43,7 @@ def run_until_refused(finished_mib, requested_mib):
     raise AssertionError("the input is retried without end")
 
 
-@pytest.mark.parametrize("requested_mib", [36, 40])
+@pytest.mark.parametrize("requested_mib", [36, 37])
 def test_input_that_needs_as_much_as_the_finished_ones_gets_no_failure(requested_mib):
     result, faults = run_until_refused(36, requested_mib)
 
@@ -51,7 +51,7 @@ def test_input_that_needs_as_much_as_the_finished_ones_gets_no_failure(requested
     assert result in (None, "retry")
 
 
-@pytest.mark.parametrize(("finished_mib", "requested_mib"), [(1, 40), (36, 70), (70, 72)])
+@pytest.mark.parametrize(("finished_mib", "requested_mib"), [(1, 40), (36, 40), (36, 70), (70, 72)])
 def test_input_that_needs_more_or_much_of_the_budget_fails(finished_mib, requested_mib):
     result, faults = run_until_refused(finished_mib, requested_mib)
 
