@@ -2,9 +2,9 @@
 
 import pytest
 
-from headrace.protocol.messages.control import StartRun
+from headrace.protocol.messages.control import GrantLease, StartRun
 from headrace.protocol.messages.executor import RunTask, TaskDone
-from headrace.protocol.messages.job import StageSpec, TableTarget, WorkerSpec
+from headrace.protocol.messages.job import InputRecord, StageSpec, TableTarget, WorkerSpec
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import GIB, MIB
@@ -12,6 +12,7 @@ from headrace.worker.context import RunContext
 from headrace.worker.events import ExecutorSample
 from headrace.worker.execution.attempts.dataflow import Dataflow
 from headrace.worker.execution.pools.pool_set import PoolSet
+from tests.support.worker_driver import WorkerDriver
 
 
 @pytest.fixture
@@ -73,3 +74,20 @@ def test_stacks_of_hanging_threads_are_no_leak_up_to_a_limit(
     executor.record_task_end(heap_bytes, [])
 
     assert pool.measure_leak(executor) == expected_mib * MIB
+
+
+@pytest.mark.parametrize(("input_count", "expected_count"), [(48, 12), (4, 1)])
+def test_inputs_that_do_not_fit_together_run_with_fewer_calls_unless_they_are_few(
+    input_count, expected_count
+):
+    stages = [StageSpec(name="call", kind="map", is_async=True), StageSpec(name="w", kind="write")]
+    driver = WorkerDriver(stages, None)
+    records = [InputRecord(index, str(index), "", b"row") for index in range(input_count)]
+    driver.send_event(GrantLease("run", records))
+
+    driver.request_heap("call", 20 * MIB, 10 * MIB)
+    driver.advance_time(10)
+
+    assert driver.killed_names == ["call"]
+    executor = driver.state._supervision.executors[driver.executor_ids["call"]]
+    assert min(executor.call_limit, executor.task_rows) == expected_count

@@ -21,6 +21,7 @@ from headrace.worker.execution.attempts.bundles import BundleTracker
 from headrace.worker.execution.attempts.dataflow import MIN_ARENA_LIMIT_BYTES, Dataflow
 from headrace.worker.execution.attempts.lease_buffer import find_queued_inputs
 from headrace.worker.execution.grants import GrantQueue, MemoryRequest
+from headrace.worker.execution.pools.concurrent_pools import AsyncPool
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool import Pool
 from headrace.worker.execution.pools.supervision import Supervision
@@ -311,6 +312,7 @@ class MemoryReclaimer:
                 and self._may_repeat("model", suspect.position)
                 and self._evict_cheap_executor(others, shortfall_bytes)
             )
+            or self._limit_concurrent_inputs(suspect)
             or self._replace_process(request.executor, suspect)
             or (
                 suspect.executor is not request.executor
@@ -424,6 +426,19 @@ class MemoryReclaimer:
                 self._supervision.stop_executor(executor)
         return True
 
+    def _limit_concurrent_inputs(self, suspect: Suspect) -> bool:
+        """Start the inputs of an async stage again with fewer calls. Only a few are run alone."""
+        executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
+        if not isinstance(pool, AsyncPool) or suspect.need_bytes < 2 * MIN_GAIN_BYTES:
+            return False
+        input_count = sum(len(other.get_in_flight_attempts()) for other in pool.executors)
+        call_count = int(min(input_count, pool.max_fitting_calls))
+        if call_count <= _CALL_REDUCTION_FACTOR:
+            return False
+        pool.limit_fitting_calls(math.ceil(call_count / _CALL_REDUCTION_FACTOR))
+        self._supervision.stop_executor(executor)
+        return True
+
     def _split_stages(self, suspect: Suspect) -> bool:
         """Start the suspect again, with the stages after its generator in executors of their own.
 
@@ -453,12 +468,12 @@ class MemoryReclaimer:
     def _free_library_reserve(self) -> None:
         """Stop an executor that has grown while another loads libraries, or release the reserve."""
         reserve, self._stalled_tick_count = self._grants.library_reserve, 0
-        loading = [r.executor for r in self._grants.waiting if reserve.is_loading(r.executor)]
+        loading = {r.executor for r in self._grants.waiting if reserve.is_loading(r.executor)}
         for other in self._executors if loading else ():
             # A model is stopped only if its work holds more than it would have to load again.
             min_bytes = max(MIN_GAIN_BYTES, other.ready_heap_bytes * self._is_model(other))
             if (
-                [other] != loading
+                {other} != loading
                 and self._measure_growth(other) >= min_bytes
                 and (other.is_idle or self._may_repeat("library", other.oldest_position))
                 and self._evict_cheapest([other])

@@ -3,6 +3,7 @@
 import math
 from abc import abstractmethod
 from dataclasses import replace
+from functools import cached_property
 from itertools import takewhile
 
 from headrace.protocol.messages.executor import (
@@ -17,6 +18,7 @@ from headrace.units import MIB
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.execution.pools.executor_state import ExecutorState
 from headrace.worker.execution.pools.pool import MIN_DRAINING_LIMIT_BYTES, Pool
+from headrace.worker.planning.limits import AimdLimit
 from headrace.worker.planning.plan import INITIAL_CALL_COUNT
 from headrace.worker.planning.profile import StageBounds
 
@@ -34,6 +36,8 @@ _THROTTLING_CALL_COUNT = 32
 _MAX_HANGING_STACK_BYTES = 2048 * MIB
 # A task that is older than this is asked which of its calls are left.
 _QUERY_INTERVAL_S = 0.5
+# Calls that do not fit restart all their inputs, so their limit rises only this often.
+_MEMORY_PERIOD_S = 20.0
 
 
 class ConcurrentPool(Pool):
@@ -186,8 +190,23 @@ class AsyncPool(ConcurrentPool):
     def _max_calls(self) -> float:
         return _MAX_ASYNC_CALLS if self.call_limit == math.inf else self.call_limit
 
+    @cached_property
+    def _memory_limit(self) -> AimdLimit:
+        return AimdLimit()
+
+    @property
+    def max_fitting_calls(self) -> float:
+        return min(self._max_calls, self._memory_limit.value)
+
+    def limit_fitting_calls(self, call_count: int) -> None:
+        self._memory_limit.decrease_limit(call_count, self.context.now_s, _MEMORY_PERIOD_S)
+
     def get_call_count(self) -> int:
-        return int(min(self._max_calls, self._max_rows, self.input_call_limit))
+        return int(min(self.max_fitting_calls, self._max_rows, self.input_call_limit))
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        super().handle_tick(elapsed_s)
+        self._memory_limit.handle_tick(self.context.now_s)
 
     def needs_executor(self) -> bool:
         """A retiring executor ends only with its last call, which may take several timeouts."""
