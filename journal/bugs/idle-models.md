@@ -49,3 +49,18 @@ These are three runs each of `benchmarks.promise_check.single_machine --faults '
 | `clips`, 7150 | 0.81 (0.76–0.82) | 0.80 (0.74–0.81) |
 | `ordered`, 7158 | 0.76 (0.69–0.78) | 0.70 (0.69–0.81) |
 | `service`, 7150 | 0.74 (0.70–0.78) | 0.57 (0.53–0.57) |
+
+## On dedicated cores
+
+Three alternating runs, each workload on eight cores of an otherwise idle AMD EPYC machine:
+
+| Workload and seed | `0f2602db` | `09a756ac` |
+|---|---|---|
+| `clips`, 7150 | 0.892 (0.878–0.895) | 0.900 (0.890–0.906) |
+| `ordered`, 7158 | 0.868 (0.836–0.895) | 0.856 (0.851–0.914) |
+| `service`, 7150 | 0.844 (0.806–0.876) | 0.888 (0.864–0.892) |
+
+So most of the earlier miss came from the loaded machine. The ranges overlap, and no gain is established. On four cores that other tests saturated, `clips` was 0.62 busy.
+
+A trace of that run shows what remains. One oversized input idled a model for 25 s: its worker was drained three times, because the writer was replaced twice for 9 MiB, and the new writer's libraries then evicted the input.
+Keeping that writer would give an entry to an input that lacks only those bytes, so it was not changed. Nor can the model stay loaded: an input that grows in steps may stop at any of them, so only the whole worker shows that it does not fit.

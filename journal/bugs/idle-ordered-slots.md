@@ -29,3 +29,13 @@ With several hosts and one shared window, the holder's own queue blocked the row
 If neither a decoder per slot nor their inputs fit, some slots stay idle.
 
 **Tests.** `tests/simulation/test_ordered_slots.py`.
+
+## On dedicated cores
+
+`benchmarks.ordered_slots`, three alternating runs, with its five cases at once on eight cores:
+
+| Case | `0f2602db` | `09a756ac` |
+|---|---|---|
+| `remote`, `remote-long`, `mixed` | 0.33 to 0.34 | 0.98 |
+| `local-long` | 0.25, 0.98, 0.98 | 0.98 |
+| `whole-clips` | 0.56 to 0.68 | 0.97 to 0.98 |
