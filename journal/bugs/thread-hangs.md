@@ -4,7 +4,7 @@
 
 **Cause.** Cancelling a call does not end its thread, and each repetition took another one, until the loop's pool of at most 32 was full.
 
-**Fix.** The loop's default pool does not count a function that has run for 16 s and twice as long as any other, or for an eighth of `timeout_s` (`executor/runners/thread_pool.py`).
+**Fix.** The loop's default pool does not count a function that has run for an eighth of `timeout_s` (`executor/runners/thread_pool.py`).
 Until its timeout, such a function adds a second thread, so a queue of hanging functions starts in a few rounds. Without hangs, the limit is asyncio's.
 
 That was not enough. The stacks of about 50 threads looked like a leak, so the executor retired, and the stage had no other until its last call had timed out.
@@ -29,7 +29,8 @@ With a short timeout, the 15 s that rule out an outage take a third attempt.
 a second thread beside a pool of one would enter a library that is not thread-safe, and a `ThreadPoolExecutor` cannot shrink after an outage has enlarged it. Within the limit, two attempts at 100 inputs need 13 timeouts of one process.
 Nor can such timeouts count together, since functions that wait for a lock of a hanging one look the same.
 
-**Rejected.** A thread for each call would run up to 256 functions at once, each with its memory, in programs that work today.
+**Rejected.** A thread for each call would run up to 256 functions at once, each with its memory, in programs that work today. So could a threshold of 16 s, which the first
+version had: functions of 20 s tripled the pool before the first one returned.
 
 **Cost.** Functions that take over an eighth of `timeout_s` get more threads than before, while others are queued.
 

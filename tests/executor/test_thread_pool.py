@@ -45,7 +45,7 @@ def test_functions_that_hang_block_no_other(blocked):
     blocked.wait_for_starts(2)
     future = blocked.pool.submit(abs, -1)
 
-    blocked.advance_clock(17)
+    blocked.advance_clock(76)
 
     assert future.result(TIMEOUT_S) == 1
 
@@ -54,7 +54,7 @@ def test_slow_functions_keep_the_default_limit(blocked):
     futures = blocked.submit_blocking(8)
     blocked.wait_for_starts(2)
 
-    blocked.advance_clock(15)
+    blocked.advance_clock(74)
 
     assert not wait([blocked.pool.submit(abs, -1)], timeout=0.2).done
     assert sum(future.running() for future in futures) == 2
@@ -65,7 +65,7 @@ def test_queue_of_hanging_functions_starts_in_few_rounds(blocked):
     blocked.wait_for_starts(2)
 
     for count in (4, 8, 16):
-        blocked.advance_clock(17)
+        blocked.advance_clock(76)
         blocked.wait_for_starts(count)
 
     assert all(future.running() for future in futures)

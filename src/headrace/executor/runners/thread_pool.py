@@ -11,14 +11,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, ParamSpec, TypeVar
 
-from headrace.protocol.messages.executor import MIN_STALL_S, STALL_FACTOR
-
 P = ParamSpec("P")
 T = TypeVar("T")
 
-# A function counts as stalled after this share of `timeout_s` at the latest, because the calls
-# that wait for its thread have the same timeout.
-_MAX_STALL_SHARE = 1 / 8
+# A function counts as stalled after this share of `timeout_s`, because the calls that wait for
+# its thread have the same timeout.
+_STALL_SHARE = 1 / 8
 
 
 class CallThreadPool(ThreadPoolExecutor):
@@ -43,7 +41,6 @@ class CallThreadPool(ThreadPoolExecutor):
         # The threads that serve the queue, and the start times of their functions by thread id.
         self._serving_count = 0
         self._start_times_s: dict[int, float] = {}
-        self._longest_s = 0.0
 
     def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         future: Future[T] = Future()
@@ -58,8 +55,7 @@ class CallThreadPool(ThreadPoolExecutor):
         """
         if not self._queue and self._limit == self._default_limit:
             return
-        stall_s = max(MIN_STALL_S, STALL_FACTOR * self._longest_s)
-        stall_s, now_s = min(stall_s, _MAX_STALL_SHARE * self._timeout_s), self._get_time_s()
+        stall_s, now_s = _STALL_SHARE * self._timeout_s, self._get_time_s()
         with self._lock:
             ages_s = [now_s - start_s for start_s in self._start_times_s.values()]
         added_count = sum([1 + (age_s < self._timeout_s) for age_s in ages_s if age_s > stall_s])
@@ -80,14 +76,12 @@ class CallThreadPool(ThreadPoolExecutor):
         thread_id = threading.get_ident()
         while True:
             with self._lock:
-                now_s = self._get_time_s()
-                duration_s = now_s - self._start_times_s.pop(thread_id, now_s)
-                self._longest_s = max(self._longest_s, duration_s)
+                self._start_times_s.pop(thread_id, None)
                 if not self._queue or self._serving_count > self._limit:
                     self._serving_count -= 1
                     return
                 held = [self._queue.popleft()]
-                self._start_times_s[thread_id] = now_s
+                self._start_times_s[thread_id] = self._get_time_s()
             _run_function(*held.pop())
 
 
