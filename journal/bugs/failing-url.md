@@ -20,6 +20,6 @@ A read says in the status cell that it waits for its store, and the timeout excl
 **Cost.** One more request per repeated failure. A gateway that refuses only some URLs for over 90 s at the end of a job gives them retryable entries, as status 500 already did.
 
 **Limit.** A URL that never answers may be a slow one, so it takes its `timeout_s` four times. Several URLs with 503, and any with 429, count as throttled.
-A body that stops after its first byte hangs the stage that reads it, which costs an executor like any [blocking hang](../stalled-calls.md).
+In file mode, the fetch awaits one byte, or 64 KiB from a server without ranges. A body that stops later hangs the stage that reads it, which costs an executor like any [blocking hang](../stalled-calls.md).
 
 **Tests.** `tests/storage/test_failing_urls.py` and `tests/end_to_end/test_throttled_reads.py`.

@@ -10,6 +10,7 @@ from headrace.storage import failures
 from headrace.storage.backends import http, http_failures
 from headrace.storage.backends.http_failures import HostHealth, RetryPolicy
 from headrace.storage.backends.responses import build_response_error
+from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.fetcher import Fetcher
 from headrace.storage.store import open_object
 from headrace.units import KIB, MIB
@@ -111,3 +112,17 @@ def test_read_reports_its_wait_for_a_throttling_store(
         assert file.read() == b"data"
 
     assert reported_waits == expected_reports
+
+
+@pytest.mark.parametrize("sent_bytes", [0, 10])
+def test_stalled_body_of_a_server_without_ranges_times_out_in_the_fetch(
+    start_http_server, sent_bytes
+):
+    root = start_http_server(
+        lambda request: request.send_body(bytes(sent_bytes), headers={"Content-Length": MIB})
+    )
+
+    with closing(Fetcher(MIB, DeferralLimits(min_file_bytes=0), timeout_s=0.5)) as fetcher:
+        (error,) = fetch_all(fetcher, [f"{root}/a"])
+
+    assert type(error) is TimeoutError

@@ -5,7 +5,7 @@ import math
 import re
 import time
 from collections.abc import AsyncIterator
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from functools import cached_property
 from typing import TYPE_CHECKING
 
@@ -55,6 +55,8 @@ _INITIAL_CHUNKED_BYTES = 256 * KIB
 _MAXIMUM_CHUNKED_BYTES = 128 * MIB
 # The object exists. An empty one has no range, and a server may refuse all ranges.
 _RANGE_STATUSES = (200, 206, 416, 501)
+# A server without ranges sends about this much before it notices a closed connection.
+_CHECKED_BODY_BYTES = 64 * KIB
 _CLIENT_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError)
 
 
@@ -259,7 +261,9 @@ async def _describe_range(uri: str, response: aiohttp.ClientResponse) -> Body:
         else:
             version = HttpVersion(uri, info)
     elif response.status == 200:
-        await response.content.read(1)  # A body that never starts would hold a whole executor.
+        # A body that stalls would hold a whole executor. The receiver reports other failures.
+        with suppress(asyncio.IncompleteReadError, aiohttp.ClientPayloadError):
+            await response.content.readexactly(_CHECKED_BODY_BYTES)
     return Body(None, response.content.iter_any(), version=version)
 
 
