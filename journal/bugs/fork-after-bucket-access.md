@@ -16,3 +16,5 @@ New clients do not help, and the library has no way to start another runtime.
 complete, and the second would take bytes from the parent's socket. `deltalake` has a runtime of its own, which this does not cover.
 
 **Tests.** `tests/storage/test_real_services.py`, `tests/storage/test_http_requests.py`
+
+`deltalake` panics in such a child. A panic is no `Exception`, so it ended a pool's worker and left the pool waiting. `read_delta` now raises a `ManifestError` that names the start methods which work (`tests/sources/test_delta_fork.py`).

@@ -170,7 +170,16 @@ def _read_table(source: DeltaSource, read: Callable[[DeltaTable], T]) -> T:
 def _open_table(source: DeltaSource) -> DeltaTable:
     url, options = get_delta_location(source.uri)
     snapshot = source.snapshot
-    table = DeltaTable(url, snapshot.version if snapshot else None, options)
+    try:
+        table = DeltaTable(url, snapshot.version if snapshot else None, options)
+    except BaseException as error:
+        # A panic is no `Exception`, so it would end a pool's worker and leave the pool waiting.
+        if "Forked process detected" not in str(error):
+            raise
+        raise ValueError(
+            "the deltalake library does not work in a fork of a process that has used it; "
+            "start this process with the multiprocessing method 'spawn' or 'forkserver'"
+        ) from None
     if snapshot and str(table.metadata().id) != snapshot.table_id:
         raise ValueError("the table was deleted and created again; submit the job again")
     return table
