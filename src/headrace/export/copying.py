@@ -91,7 +91,6 @@ class FileCopier:
         self._table = TableStore(task.table_uri, stop=stop, timeout_s=timeout_s)
         self._target = TableStore(task.target_uri, stop=stop, timeout_s=timeout_s)
         self._format = load_format(task.format)(self._target)
-        self._timeout_s = timeout_s
 
     def copy_file(self, source_path: str) -> Receipt:
         """Return the receipt for `source_path`, after copying the file if there was none.
@@ -133,9 +132,8 @@ class FileCopier:
         try:
             self._format.write_file(source, writer.local_path)
             size_bytes = writer.local_path.stat().st_size
-            retry_while_unavailable(
-                writer.commit, timeout_s=self._timeout_s, stop=self._target.stop
-            )
+            # As in a job, there is no limit: on a slow link, each attempt has a longer timeout.
+            retry_while_unavailable(writer.commit, stop=self._target.stop)
         except OSError as error:
             if error.errno is None:  # Arrow reports a corrupt page in this way.
                 raise

@@ -171,20 +171,21 @@ def retry_while_unavailable(
     """Call `operation` until it does not raise `StoreUnavailableError`, and return its result.
 
     Raises:
-        StoreUnavailableError: `timeout_s` has passed or `stop` is set.
+        StoreUnavailableError: `timeout_s` has passed since the first failure, or `stop` is set.
     """
-    start_s = time.monotonic()
+    start_s, first_failure_s = time.monotonic(), math.inf
     backoff = Backoff()
     try:
         while True:
             try:
                 return operation()
             except StoreUnavailableError as error:
-                elapsed_s = time.monotonic() - start_s
-                if timeout_s is not None and elapsed_s >= timeout_s:
+                now_s = time.monotonic()
+                first_failure_s = min(first_failure_s, now_s)
+                if timeout_s is not None and now_s - first_failure_s >= timeout_s:
                     raise
                 delay_s = backoff.record_failure(error)
-                is_waiting = _is_outage(error) and elapsed_s < _MAXIMUM_REPORTED_WAIT_S
+                is_waiting = _is_outage(error) and now_s - start_s < _MAXIMUM_REPORTED_WAIT_S
                 outage_waits.update_operation(backoff, is_waiting=is_waiting)
                 if stop is None:
                     time.sleep(delay_s)

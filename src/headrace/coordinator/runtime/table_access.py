@@ -171,7 +171,7 @@ async def save_result(command: SaveJob) -> bool:
 
     def write_table(table_uri: str, epoch: int) -> bool:
         try:
-            return write_result(TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S), status, epoch)
+            return write_result(_open_result_store(table_uri), status, epoch)
         except Exception as error:
             text = describe_error(error)
             logger.warning(
@@ -183,6 +183,11 @@ async def save_result(command: SaveJob) -> bool:
     return all(await asyncio.gather(*(run_on_new_thread("headrace-result", w) for w in writes)))
 
 
+def _open_result_store(table_uri: str) -> TableStore:
+    """A job that has been cancelled or has failed must end during an outage too."""
+    return TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S, waits_for_outage=False)
+
+
 def _write_end(job_id: str, table_uri: str, epoch: int = 0) -> None:
     with suppress(Exception):  # The job then counts as unfinished until a later one commits.
-        write_end(TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S), job_id, epoch)
+        write_end(_open_result_store(table_uri), job_id, epoch)

@@ -7,8 +7,8 @@ from typing import ClassVar
 
 from headrace.export.formats.base import ForeignWriteError, Listing, TargetFormat
 from headrace.export.records import STAGING_DIRECTORY, ExportRecord, find_name, get_generation
-from headrace.storage.failures import ObjectNotFoundError, retry_while_unavailable
-from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, run_concurrently
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.table.delta.table_store import run_concurrently
 
 
 class DirectoryFormat(TargetFormat):
@@ -53,6 +53,5 @@ class DirectoryFormat(TargetFormat):
         run_concurrently(partial(self._publish_file, name) for name in staged_names)
 
     def _publish_file(self, name: str) -> None:
-        move = partial(self._target.backend.move, self.build_path(name), name + self.suffix)
         with suppress(ObjectNotFoundError):  # Another export has moved it.
-            retry_while_unavailable(move, timeout_s=COMMAND_TIMEOUT_S)
+            self._target.move(self.build_path(name), name + self.suffix)

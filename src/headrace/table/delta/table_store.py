@@ -29,11 +29,16 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# How long a command that is not part of a job waits for an unavailable store.
+# How long a command that is not part of a job waits for a store that has not yet responded.
 COMMAND_TIMEOUT_S = 30.0
+# Its timeout after a response, which has shown that the endpoint is right.
+_OUTAGE_TIMEOUT_S = 15 * 60.0
 _GATEWAY_TIMEOUT_S = 15 * 60.0
 # A failure repeats at most this many deletions.
 _PATHS_PER_DELETION = 1000
+
+# In a thread of `run_concurrently`, `interruption` is set once its caller has been interrupted.
+_thread_state = threading.local()
 
 
 def run_concurrently(operations: Iterable[Callable[[], T]], thread_count: int = 16) -> list[T]:
@@ -41,8 +46,14 @@ def run_concurrently(operations: Iterable[Callable[[], T]], thread_count: int = 
     operations = list(operations)
     if len(operations) <= 1:
         return [operation() for operation in operations]
-    with ThreadPoolExecutor(thread_count) as pool:
-        return list(pool.map(lambda operation: operation(), operations))
+    interruption = getattr(_thread_state, "interruption", threading.Event())
+    initialize = partial(setattr, _thread_state, "interruption", interruption)
+    with ThreadPoolExecutor(thread_count, initializer=initialize) as pool:
+        try:
+            return list(pool.map(lambda operation: operation(), operations))
+        except KeyboardInterrupt:
+            interruption.set()  # The threads would otherwise wait for the end of an outage.
+            raise
 
 
 def delete_garbage(operations: list[Callable[[], None]]) -> None:
@@ -79,10 +90,18 @@ class CommitGuard:
 
 
 class TableStore:
-    """The store at `table_uri`. Operations retry until `stop` is set or `timeout_s` elapses."""
+    """The store at `table_uri`. Operations retry until `stop` is set or `timeout_s` elapses.
+
+    With `waits_for_outage`, the timeout is at least 15 minutes once the store has responded.
+    """
 
     def __init__(
-        self, table_uri: str, *, stop: threading.Event | None = None, timeout_s: float | None = None
+        self,
+        table_uri: str,
+        *,
+        stop: threading.Event | None = None,
+        timeout_s: float | None = None,
+        waits_for_outage: bool = True,
     ) -> None:
         self.uri = normalize_uri(table_uri)
         self.display_uri = redact_text(self.uri)
@@ -92,6 +111,7 @@ class TableStore:
         # For this long, an operation treats a full store as an unavailable one.
         self.full_timeout_s = 0.0
         self._timeout_s = timeout_s
+        self._waits_for_outage = waits_for_outage
 
     def read(self, path: str) -> bytes:
         return self._retry(lambda: self.backend.read(path))
@@ -162,15 +182,29 @@ class TableStore:
         for start in range(0, len(paths), _PATHS_PER_DELETION):
             self._retry(partial(self.backend.delete, paths[start : start + _PATHS_PER_DELETION]))
 
+    def move(self, path: str, new_path: str) -> None:
+        self._retry(lambda: self.backend.move(path, new_path))
+
     def _retry(self, operation: Callable[[], T]) -> T:
         deadline_s = time.monotonic() + self.full_timeout_s
 
         def run_once() -> T:
+            if hasattr(_thread_state, "interruption") and _thread_state.interruption.is_set():
+                raise KeyboardInterrupt
             try:
-                return operation()
+                result = operation()
+            except (ObjectNotFoundError, ObjectExistsError):
+                self._record_response()
+                raise
             except StoreFullError as error:
                 if time.monotonic() >= deadline_s:
                     raise
                 raise StoreUnavailableError(str(error)) from error
+            self._record_response()
+            return result
 
         return retry_while_unavailable(run_once, timeout_s=self._timeout_s, stop=self.stop)
+
+    def _record_response(self) -> None:
+        if self._waits_for_outage and self._timeout_s is not None:
+            self._timeout_s = max(self._timeout_s, _OUTAGE_TIMEOUT_S)
