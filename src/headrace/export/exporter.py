@@ -74,7 +74,7 @@ class Exporter:
                     continue
                 # A version that is lower than the record's belongs to a restored table.
                 is_later = record.generation > first_generation
-                is_current = record.file_version == self._format.file_version
+                is_current = self._format.has_current_copies(record)
                 if is_current and is_later and record.table_version >= first_source.version:
                     return record
                 # Read after the record, so that no generation has an earlier version than the last.
@@ -189,7 +189,7 @@ class Exporter:
             schema=schema,
             target_schema=self._format.plan_schema(record, listing, schema, added_columns),
         )
-        is_reusable = added_columns is not None and record.file_version == self._format.file_version
+        is_reusable = added_columns is not None and self._format.has_current_copies(record)
         reusable = record.copies if is_reusable else {}
         copies = {path: reusable[path] for path in source.paths if path in reusable}
         new_paths = [path for path in source.paths if path not in copies]

@@ -46,6 +46,10 @@ class TargetFormat(ABC):
         """The URI that the target's metadata contains, or "" if it has only relative paths."""
         return ""
 
+    def has_current_copies(self, record: ExportRecord) -> bool:
+        """Return whether this release would write the same copies as those of `record`."""
+        return record.file_version == self.file_version
+
     @abstractmethod
     def build_path(self, name: str) -> str:
         """Return where a new copy is written. No reader uses it before it is published."""

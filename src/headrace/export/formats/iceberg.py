@@ -3,6 +3,7 @@
 The number of a metadata file, and the id and sequence number of its snapshot, are the generation.
 """
 
+import bisect
 import io
 import itertools
 import json
@@ -13,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import pyarrow as pa
 from pyiceberg import manifest
 from pyiceberg.catalog import Catalog
 from pyiceberg.exceptions import ValidationError
@@ -27,10 +29,12 @@ from pyiceberg.table.sorting import UNSORTED_SORT_ORDER
 from pyiceberg.typedef import Record
 from pyiceberg.types import IcebergType, ListType, MapType, NestedField, StructType
 
+from headrace.errors import TableError
 from headrace.export.formats.base import ForeignWriteError, Listing, TargetFormat
 from headrace.export.formats.parquet import write_parquet
 from headrace.export.records import ExportRecord, ExportSchema, FileCopy, build_name, get_generation
 from headrace.export.source_file import SourceFile, build_arrow_schema
+from headrace.storage.backends.cloud_options import build_account_uri
 from headrace.table.writing.parquet_metadata import FieldIds, set_field_ids
 
 _HINT_PATH = "metadata/version-hint.text"
@@ -47,7 +51,21 @@ class IcebergFormat(TargetFormat):
 
     @property
     def location(self) -> str:
-        return self._target.uri
+        return build_account_uri(self._target.uri)  # Iceberg's readers have no scheme "az".
+
+    def check_schema(self, schema: pa.Schema) -> None:
+        if _find_schema_error(schema):
+            fields = list(schema)
+            index = bisect.bisect_left(
+                range(len(fields)),
+                True,
+                key=lambda index: bool(_find_schema_error(pa.schema(fields[: index + 1]))),
+            )
+            raise TableError(
+                f"Iceberg cannot hold column {fields[index].name!r}: "
+                f"{_find_schema_error(pa.schema(fields[: index + 1]))}. Write a table in which "
+                "the column has another name."
+            )
 
     def build_path(self, name: str) -> str:
         return f"data/{name}.parquet"
@@ -253,6 +271,16 @@ class _AvroFile(OutputFile):  # type: ignore[misc]
 
     def close(self) -> None:
         self._put(self._buffer.getvalue())
+
+
+def _find_schema_error(schema: pa.Schema) -> str:
+    """Iceberg joins the names of nested fields with dots, and the results must be distinct."""
+    try:
+        columns = assign_fresh_schema_ids(Catalog._convert_schema_if_needed(schema))
+        new_table_metadata(columns, UNPARTITIONED_PARTITION_SPEC, UNSORTED_SORT_ORDER, "/", {})
+    except (ValueError, ValidationError) as error:
+        return str(error)
+    return ""
 
 
 def _list_field_ids(field_type: IcebergType) -> FieldIds:

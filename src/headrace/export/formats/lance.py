@@ -1,6 +1,8 @@
 """A Lance dataset with one fragment for each data file."""
 
 import logging
+import os
+import re
 import shutil
 import threading
 from collections.abc import Callable, Iterator
@@ -61,16 +63,20 @@ class LanceFormat(TargetFormat):
         directory = local_path.with_name(f"{local_path.name}.d")
         directory.mkdir()
         try:
-            writer = LanceFileWriter(
-                str(directory / "rows"),
-                source.schema,
-                data_cache_bytes=min(len(source.schema) * _COLUMN_CACHE_BYTES, _MAX_CACHE_BYTES),
-                version=_FILE_VERSION,
-            )
+            cache_bytes = min(len(source.schema) * _COLUMN_CACHE_BYTES, _MAX_CACHE_BYTES)
+            with self._translate_write_errors():
+                writer = LanceFileWriter(
+                    str(directory / "rows"),
+                    source.schema,
+                    data_cache_bytes=cache_bytes,
+                    version=_FILE_VERSION,
+                )
             with _LOCAL_CONVERSIONS if source.is_local else nullcontext():
                 for rows in source.iterate_rows():
-                    writer.write_batch(rows)
-            writer.close()
+                    with self._translate_write_errors():
+                        writer.write_batch(rows)
+            with self._translate_write_errors():
+                writer.close()
             (directory / "rows").replace(local_path)
         finally:
             shutil.rmtree(directory, ignore_errors=True)
@@ -251,6 +257,17 @@ class LanceFormat(TargetFormat):
     def _open_dataset(self) -> lance.LanceDataset:
         url, options = get_delta_location(self._target.uri)
         return lance.dataset(url, storage_options=options)
+
+    @contextmanager
+    def _translate_write_errors(self) -> Iterator[None]:
+        """Lance's `OSError` has no `errno`, like that of Arrow for a corrupt file of the table."""
+        try:
+            with self._translate_errors():
+                yield
+        except StorageError as error:
+            if match := re.search(r"\(os error (\d+)\)", str(error)):
+                raise OSError(int(match[1]), os.strerror(int(match[1]))) from error
+            raise
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

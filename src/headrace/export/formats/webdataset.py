@@ -4,6 +4,7 @@ import base64
 import hashlib
 import io
 import json
+import re
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,9 @@ import pyarrow.compute as pc
 from headrace.errors import TableError
 from headrace.export.formats import tar_members
 from headrace.export.formats.directory import DirectoryFormat
-from headrace.export.source_file import SourceFile
+from headrace.export.formats.member_decoders import find_validator
+from headrace.export.records import ExportRecord
+from headrace.export.source_file import SourceFile, build_arrow_schema
 
 # Each member takes at least 512 bytes, however small its value is.
 _MEMBERS_PER_WRITE = 8192
@@ -22,10 +25,19 @@ _MEMBERS_PER_WRITE = 8192
 
 class WebDatasetFormat(DirectoryFormat):
     suffix = ".tar"
+    file_version = 1  # Earlier copies have no member with the extension "bin" or an escaped "_".
+
+    def has_current_copies(self, record: ExportRecord) -> bool:
+        if record.file_version or not record.generation:
+            return super().has_current_copies(record)
+        return not any(
+            field.name.startswith("__")
+            or (pa.types.is_binary(field.type) and find_validator(field.name))
+            for field in build_arrow_schema(record.schema)
+        )
 
     def check_schema(self, schema: pa.Schema) -> None:
-        # The reader ignores the case of names, and uses these for its own values.
-        owners = dict.fromkeys(["__key__", "__url__", "__local_path__"], "a reserved name")
+        owners: dict[str, str] = {}  # The reader ignores the case of names.
         for field in schema:
             for name in _list_member_names(field):
                 if owner := owners.get(name.lower()):
@@ -52,7 +64,8 @@ def _encode_samples(rows: pa.RecordBatch) -> pa.Buffer:
     keys = tar_members.join_bytes(pa.array(digests).take(input_ids.indices), b"_", row_indexes)
     parts = []
     for field, column in zip(rows.schema, rows.columns, strict=True):
-        for name, contents in zip(_list_member_names(field), _encode_column(column), strict=False):
+        members = zip(_list_member_names(field), _encode_column(field.name, column), strict=False)
+        for name, contents in members:
             if contents.null_count < len(contents):
                 names = tar_members.join_bytes(keys, f".{name}".encode())
                 parts += tar_members.encode_members(names, contents)
@@ -62,8 +75,9 @@ def _encode_samples(rows: pa.RecordBatch) -> pa.Buffer:
 def _list_member_names(field: pa.Field) -> list[str]:
     """Return the name for each result of `_encode_column`. Its extension selects the decoder."""
     name = field.name.replace("%", "%25").replace("/", "%2F")
+    name = re.sub("^_(?=_)", "%5F", name)  # The reader decodes no member that starts with "__".
     if pa.types.is_binary(field.type):
-        return [name]
+        return [name, f"{name}.bin"] if find_validator(name) else [name]
     if _is_array(field.type):
         extensions = ["npy", "json"]
     else:
@@ -71,9 +85,12 @@ def _list_member_names(field: pa.Field) -> list[str]:
     return [name if f".{name}".endswith(f".{item}") else f"{name}.{item}" for item in extensions]
 
 
-def _encode_column(column: pa.Array) -> list[pa.Array]:
+def _encode_column(name: str, column: pa.Array) -> list[pa.Array]:
     if pa.types.is_binary(column.type):
-        return [column]
+        if (is_valid := find_validator(name)) is None:
+            return [column]
+        mask = pa.array([item.is_valid and is_valid(item.as_py()) for item in column], pa.bool_())
+        return [pc.if_else(mask, column, None), pc.if_else(mask, None, column)]
     if _is_text(column.type) or pa.types.is_integer(column.type):
         return [column.cast(pa.string())]
     if not _is_array(column.type):

@@ -7,9 +7,10 @@ GOOGLE_* and AZURE_* variables themselves.
 import json
 import os
 import re
+from urllib.parse import urlsplit
 
 from headrace.storage.failures import StoreAccessError
-from headrace.storage.uri import get_bucket_name, get_cloud
+from headrace.storage.uri import get_bucket_name, get_cloud, split_bucket_uri
 
 # The first variable that is set wins.
 _S3_VARIABLES = {
@@ -90,6 +91,22 @@ def build_container_url(uri: str, options: dict[str, str]) -> str:
     account = options["azure_storage_account_name"]
     endpoint = options.get("azure_storage_endpoint", f"https://{account}.blob.core.windows.net")
     return f"{endpoint.rstrip('/')}/{get_bucket_name(uri)}"
+
+
+def build_account_uri(uri: str) -> str:
+    """Return `uri`, with the Azure storage account in its authority as Hadoop's drivers need it."""
+    if get_cloud(uri) != "az":
+        return uri
+    bucket_uri, key = split_bucket_uri(uri)
+    if "@" in bucket_uri:
+        return re.sub("^az:", "abfss:", uri)
+    options = read_cloud_options(uri)
+    host = urlsplit(options.get("azure_storage_endpoint", "")).hostname or ""
+    match = re.search(r"\.(?:dfs|blob)\.(core\..+)", host)
+    host = (
+        f"{options['azure_storage_account_name']}.dfs.{match[1] if match else 'core.windows.net'}"
+    )
+    return f"abfss://{get_bucket_name(uri)}@{host}/{key}".removesuffix("/")
 
 
 def _is_enabled(name: str) -> bool:
