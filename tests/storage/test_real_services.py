@@ -242,3 +242,15 @@ def run_forked(function, *arguments):
     process.join(100)
     process.kill()
     assert process.exitcode == 0
+
+
+@for_each_client
+def test_region_in_the_body_of_an_error_is_used(s3_uri, route_bucket, operation):
+    def check_region(request):
+        if "/eu-west-1/" not in unquote(request.path) + request.headers.get("Authorization", ""):
+            return build_error("AuthorizationHeaderMalformed") + b"<Region>eu-west-1</Region>", 400
+        return None
+
+    route_bucket(check_region)
+
+    access_bucket(s3_uri, operation)

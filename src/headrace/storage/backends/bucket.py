@@ -13,14 +13,25 @@ from urllib.parse import quote
 from obstore.store import AzureStore, GCSStore, S3Store
 
 from headrace.errors import StorageError
-from headrace.storage.backends.bucket_failures import Action, classify_response, find_error_code
+from headrace.storage.backends.bucket_failures import (
+    Action,
+    classify_response,
+    find_error_code,
+    may_mean_wrong_region,
+)
 from headrace.storage.backends.certificates import describe_invalid_certificate, read_ca_bundle
 from headrace.storage.backends.cloud_options import (
     CREDENTIAL_HINTS,
     build_container_url,
+    check_cloud_options,
+    has_own_endpoint,
     needs_oauth_token,
     read_cloud_options,
     read_gcs_url,
+)
+from headrace.storage.backends.connection_failures import (
+    UNRESOLVED_HOST,
+    classify_connection_failure,
 )
 from headrace.storage.backends.http_failures import HOST_OUTAGE_TIMEOUT_S
 from headrace.storage.backends.obstore_module import load_obstore
@@ -29,7 +40,7 @@ from headrace.storage.backends.redirects import (
     build_proxy_options,
     is_blocked_redirect,
 )
-from headrace.storage.backends.responses import WrongRegionError, may_mean_wrong_region
+from headrace.storage.backends.responses import WrongRegionError
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
     CredentialsUnavailableError,
@@ -83,6 +94,7 @@ class Bucket:
     """The clients of one bucket, shared by all threads of a process."""
 
     def __init__(self, uri: str, options: dict[str, str], ca_bundle: str) -> None:
+        check_cloud_options(uri, options)
         self.uri = uri
         self.cloud = get_cloud(uri)
         # Google Cloud and Azure compare an offset with each key. So does an S3 service that sorts.
@@ -91,6 +103,8 @@ class Bucket:
         self.options = options
         self._ca_bundle = ca_bundle
         self._has_succeeded = self._has_new_region = False
+        # Unlike `_has_succeeded`, this includes error responses, and excludes signing.
+        self._has_responded = False
         # The service has reported a missing object with an error code.
         self._has_not_found_code = False
         self._last_found_key = ""
@@ -257,7 +271,9 @@ class Bucket:
             raise ObjectNotFoundError(str(error)) from None
 
     @contextmanager
-    def translate_errors(self, action: Action, key: str) -> Iterator[None]:
+    def translate_errors(
+        self, action: Action, key: str, *, is_request: bool = True
+    ) -> Iterator[None]:
         """Raise the errors of a client as `StorageError`s that contain no credentials."""
         start_s, exceptions = time.monotonic(), load_obstore().exceptions
         try:
@@ -284,6 +300,10 @@ class Bucket:
                         f"cannot {action} {self.uri}/{key}: wrong region"
                     ) from None
             failure = self._build_error(text, action, f"{self.uri}/{key}")
+            if not _is_token_failure(text):
+                self._has_responded |= bool(_find_status(text))
+                if _TRANSPORT_PATTERN.search(text):
+                    failure = self._explain_transport_error(failure, debug_text, action, key)
             if isinstance(failure, ObjectExistsError):
                 self._conflict_time_s = time.monotonic()
             self._has_not_found_code |= isinstance(failure, ObjectNotFoundError)
@@ -292,6 +312,7 @@ class Bucket:
                 self._extend_timeout(key, time.monotonic() - start_s)
             raise failure from None
         self._has_succeeded, self._first_token_failure_s = True, None
+        self._has_responded |= is_request
         self._timeouts_s.pop(key, None)
 
     def check_foreign_error(self, text: str, uri: str) -> None:
@@ -313,6 +334,22 @@ class Bucket:
             error.status, error.has_error_code = _find_status(text), bool(find_error_code(text))
         if isinstance(error, UnexpectedResponseError) and error.status and self._has_succeeded:
             error.timeout_s = HOST_OUTAGE_TIMEOUT_S  # The endpoint is not wrong.
+        return error
+
+    def _explain_transport_error(
+        self, error: StorageError, debug_text: str, action: Action, key: str
+    ) -> StorageError:
+        """Return `error` with its cause, which `obstore` has only in `debug_text`."""
+        if not (failure := classify_connection_failure(debug_text)):
+            return error
+        if not self._has_responded:
+            message = f"cannot {action} {self.uri}/{key}: {failure.reason}"
+            if failure.is_permanent:
+                return StoreAccessError(message)
+            if failure is UNRESOLVED_HOST and not has_own_endpoint(self.uri, self.options):
+                name = "AWS_REGION" if self.cloud == "s3" else "the storage account"
+                return UnexpectedResponseError(f"{message}; {name} may be wrong")
+        error.args = (f"{error}: {failure.reason}",)
         return error
 
     def _request_region(self, key: str) -> None:
@@ -352,7 +389,7 @@ class Bucket:
         return True
 
     def _sign_path(self, client: Client, path: str) -> str:
-        with self.translate_errors("read", path):
+        with self.translate_errors("read", path, is_request=False):
             url: str = load_obstore().sign(client, "GET", path, SIGNATURE_LIFETIME)
         url = url.partition("#")[0]
         return re.sub(r"[?&]X-Amz-Algorithm=.*", "", url) if self._is_anonymous else url

@@ -28,6 +28,16 @@ _MESSAGE_PATTERN = re.compile(r"<(?:Message|Details)>([^<]*)")
 _CLOCK_SKEW_PATTERN = re.compile(r"Request (has expired|is not (yet valid|valid yet))")
 _KEY_SERVICE_PATTERN = re.compile(r"\bkms:|\bKMS\b|customer master key")
 
+_PLAIN_REQUEST_PATTERN = re.compile(r"HTTP request (was sent )?to (an )?HTTPS")
+
+_REGION_CODES = frozenset(
+    {
+        "AuthorizationHeaderMalformed",
+        "AuthorizationQueryParametersError",
+        "IllegalLocationConstraintException",
+        "InvalidRegion",
+    }
+)
 _NOT_FOUND_CODES = frozenset({"BlobNotFound", "NoSuchKey"})
 _CONFLICT_CODES = frozenset({"", "BlobAlreadyExists", "ConditionNotMet", "PreconditionFailed"})
 _OBJECT_CODES = frozenset(
@@ -61,6 +71,10 @@ def find_error_code(body: str) -> str:
     return match[1] if (match := _CODE_PATTERN.search(body)) else ""
 
 
+def may_mean_wrong_region(status: int, body: str) -> bool:
+    return status == 301 or find_error_code(body) in _REGION_CODES
+
+
 def classify_response(status: int, body: str, action: Action) -> tuple[type[StorageError], str]:
     """Return the error type and reason. The body may echo credentials, so it is never quoted."""
     code = find_error_code(body)
@@ -90,4 +104,8 @@ def classify_response(status: int, body: str, action: Action) -> tuple[type[Stor
         return ObjectNotFoundError, reason
     if action == "read" and (code in _OBJECT_CODES or (status == 403 and not code)):
         return StorageError, reason
+    if may_mean_wrong_region(status, body):
+        reason += ": the endpoint, or the region in AWS_REGION for S3, may be wrong"
+    elif _PLAIN_REQUEST_PATTERN.search(body):
+        reason += ": the endpoint needs the scheme https"
     return StoreAccessError, reason

@@ -9,8 +9,9 @@ import os
 import re
 from urllib.parse import urlsplit
 
+from headrace.storage.backends.origins import parse_origin
 from headrace.storage.failures import StoreAccessError
-from headrace.storage.uri import get_bucket_name, get_cloud, split_bucket_uri
+from headrace.storage.uri import get_bucket_name, get_cloud, redact_text, split_bucket_uri
 
 # The first variable that is set wins.
 _S3_VARIABLES = {
@@ -29,6 +30,7 @@ _S3_CREDENTIAL_SOURCES = (
     ("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",),
     ("AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"),
 )
+_PRINTABLE_PATTERN = re.compile(r"[^\x00-\x20\x7f<>\"]+")
 _AZURE_HOST_PATTERN = re.compile(r"(?P<account>[a-z0-9]+)\.(?:dfs|blob)\.(?P<suffix>.+)")
 # The variables of each option, and its field in a connection string.
 _AZURE_SETTINGS = {
@@ -65,9 +67,34 @@ def read_cloud_options(uri: str) -> dict[str, str]:
         case _:
             authority = uri.partition("://")[2].partition("/")[0]
             options = _read_azure_options(account_host=authority.partition("@")[2])
-    if options.get("aws_endpoint", options.get("azure_storage_endpoint", "")).startswith("http://"):
+    if _get_endpoint(options).startswith("http://"):
         options["allow_http"] = "true"
     return options
+
+
+def check_cloud_options(uri: str, options: dict[str, str]) -> None:
+    """Raise `StoreAccessError` for a value with which `obstore` would panic in each request."""
+    endpoint = read_gcs_url() if get_cloud(uri) == "gs" else _get_endpoint(options)
+    if endpoint and not (parse_origin(endpoint) and _PRINTABLE_PATTERN.fullmatch(endpoint)):
+        raise StoreAccessError(
+            f"invalid configuration for {uri}: the endpoint {redact_text(endpoint)!r} is no valid "
+            "HTTP URL, such as https://HOST:PORT"
+        )
+    for option in ("aws_region", "aws_access_key_id", "aws_session_token"):
+        if re.search(r"[\r\n]", options.get(option, "")):
+            raise StoreAccessError(
+                f"invalid configuration for {uri}: {_S3_VARIABLES[option][0]} has a line break"
+            )
+
+
+def has_own_endpoint(uri: str, options: dict[str, str]) -> bool:
+    """Return whether the host of `uri` is not one that the cloud's region or account determines."""
+    endpoint = _get_endpoint(options)
+    return get_cloud(uri) == "gs" or bool(endpoint and ".blob.core." not in endpoint)
+
+
+def _get_endpoint(options: dict[str, str]) -> str:
+    return options.get("aws_endpoint", options.get("azure_storage_endpoint", ""))
 
 
 def needs_oauth_token(uri: str) -> bool:

@@ -19,6 +19,7 @@ from urllib.parse import urlsplit
 
 from headrace.errors import StorageError
 from headrace.storage.backends.certificates import describe_invalid_certificate
+from headrace.storage.backends.connection_failures import classify_connection_failure
 from headrace.storage.failures import (
     CredentialsUnavailableError,
     StoreAccessError,
@@ -101,13 +102,17 @@ def translate_transport_error(error: BaseException, url: str) -> StorageError:
         error_type = HostUnavailableError
     elif isinstance(error, TimeoutError):
         error_type = ResponseTimeoutError
-    elif isinstance(error, ValueError) or getattr(error, "reason", None) == "WRONG_VERSION_NUMBER":
-        # An invalid URL, an invalid certificate or a peer that does not speak TLS. In a bucket,
-        # that affects every object.
+    elif isinstance(error, ValueError):
+        # An invalid URL or certificate. In a bucket, that affects every object.
         error_type = StoreAccessError if is_object_store(url) else StorageError
     reason = str(error) or type(error).__name__
     if isinstance(error, ssl.SSLCertVerificationError):
         reason = describe_invalid_certificate(url, error.verify_message)
+    elif isinstance(error, OSError) and (failure := classify_connection_failure(reason)):
+        reason = failure.reason
+        if failure.is_permanent and not get_host_health(url).success_count:
+            is_general = failure.affects_all_hosts or is_object_store(url)
+            error_type = StoreAccessError if is_general else StorageError
     result = build_read_error(error_type, url, reason)
     if isinstance(result, StoreUnavailableError):
         result.is_refused = isinstance(error, ConnectionRefusedError)

@@ -3,7 +3,12 @@
 import re
 
 from headrace.errors import StorageError
-from headrace.storage.backends.bucket_failures import Action, classify_response, find_error_code
+from headrace.storage.backends.bucket_failures import (
+    Action,
+    classify_response,
+    find_error_code,
+    may_mean_wrong_region,
+)
 from headrace.storage.backends.http_failures import (
     Headers,
     HostUnavailableError,
@@ -23,12 +28,7 @@ from headrace.storage.uri import is_object_store
 # How much of a response's body `build_response_error` needs.
 ERROR_BODY_BYTES = 4096
 
-_REGION_CODES = (
-    "AuthorizationHeaderMalformed",
-    "AuthorizationQueryParametersError",
-    "IllegalLocationConstraintException",
-    "InvalidRegion",
-)
+_REGION_PATTERN = re.compile(r"(?<=<Region>)[^<]*|$")
 
 
 class WrongRegionError(UnexpectedResponseError):
@@ -41,16 +41,12 @@ def needs_error_body(uri: str, headers: Headers) -> bool:
     return is_object_store(uri) or "xml" in headers.get("Content-Type", "")
 
 
-def may_mean_wrong_region(status: int, body: str) -> bool:
-    return status == 301 or find_error_code(body) in _REGION_CODES
-
-
 def build_response_error(
     uri: str, status: int, headers: Headers, body: str, action: Action = "read"
 ) -> StorageError:
     """Return the error for a response about `uri`, which is in a bucket or on an HTTP host."""
     error_type, reason = classify_response(status, body, action)
-    region = headers.get("x-amz-bucket-region", "")
+    region = headers.get("x-amz-bucket-region") or _REGION_PATTERN.findall(body)[0]
     error: StorageError
     if not is_object_store(uri):
         # A presigned URL has credentials of its own, but shares the key service with other URLs.
@@ -59,7 +55,7 @@ def build_response_error(
         error = build_read_error(error_type, uri, reason)
     elif may_mean_wrong_region(status, body) and re.fullmatch(r"[\w-]+", region, re.ASCII):
         error = WrongRegionError(
-            f"cannot {action} {uri}: {reason}: the bucket is in the region {region}, which "
+            f"cannot {action} {uri}: HTTP {status}: the bucket is in the region {region}, which "
             "AWS_ENDPOINT_URL must serve if it is set"
         )
         error.region = region

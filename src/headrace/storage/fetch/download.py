@@ -294,6 +294,9 @@ def _translate_client_error(error: Exception, uri: str) -> StorageError:
     match error:
         case aiohttp.InvalidURL() | aiohttp.NonHttpUrlClientError():
             return translate_transport_error(ValueError("invalid URL or redirect"), uri)
+        case aiohttp.ClientHttpProxyError():
+            cause = OSError(f"Tunnel connection failed: {error.status}")  # As in `http.client`.
+            return translate_transport_error(cause, uri)
         case aiohttp.ClientResponseError() | aiohttp.ClientPayloadError() | HttpProcessingError():
             reason = "the response is malformed or does not have its announced length"
             return build_read_error(StoreUnavailableError, uri, reason)

@@ -1,0 +1,21 @@
+# Endpoints that can never work counted as outages
+
+**Found by** a test of each client against 15 misconfigured endpoints on loopback, after a public report about certificates.
+
+| Fault | What happened | Now |
+|---|---|---|
+| `https://` for a server without TLS | `obstore`'s clients waited without limit with "error sending request" | Named at once |
+| No common cipher, a required client certificate, a proxy's 407 for `CONNECT` | Every client waited | Named at once |
+| A redirect loop | `obstore`'s clients waited | Named at once |
+| An endpoint without a scheme, with an invalid port or with a space | A panic of `obstore` | Refused when the bucket is opened, as is a line break in the region, key id or token |
+| A wrong region without `x-amz-bucket-region` | "HTTP 301" or "HTTP 400" | The region comes from the body, or the message names `AWS_REGION` |
+
+**Cause.** Each client had its own short list of permanent errors, and `obstore` has the cause only in its debug text.
+
+**Fix.** One table, in `connection_failures.py`, classifies the text of all clients. A cause is permanent only until the endpoint has responded to the process, because a gateway that restarts can fail handshakes too.
+If the host name of a cloud's own endpoint does not exist, the region or account is wrong, so the client gives up after 20 s. That is tested only with the text of a failed lookup.
+
+**What stays an outage.** `obstore` hides the status of a proxy's other refusals, so its 403 looks like a 502. A TLS server that resets a plain request looks like one that restarts.
+The name of a custom endpoint may exist only once its container runs. The notice of the outage now names the proxy or the host name.
+
+**Test.** `tests/storage/test_permanent_failures.py`.
