@@ -66,9 +66,14 @@ def test_other_requests_do_not_follow_a_redirect(target_requests, uri):
 
     with pytest.raises(StorageError):
         open_store(uri).put("a", b"")
-    with pytest.raises(StorageError, match="configure the final endpoint"):
-        list(open_store(uri).list_objects())
     with pytest.raises(OSError, match="error sending request"):
         DeltaTable(url, storage_options=options | {"max_retries": "0"})
 
     assert not target_requests
+
+
+def test_listing_that_is_redirected_to_an_error_names_the_redirect(target_requests, uri):
+    with pytest.raises(StorageError, match="configure the final endpoint"):
+        list(open_store(uri).list_objects())
+
+    assert SECRET not in "".join(target_requests)
