@@ -28,4 +28,10 @@ A redirected read takes two more requests and a new client. Listings, `read_delt
 An independent test saw 32 one-input jobs on one table outlast 90 s behind a gateway that redirects every read. They do not hang. In one run each on a loaded
 machine, they took 57 s with static keys, 83 s with a role's token, and 224 s behind that gateway: each job reads the whole log several times, 14,178 redirected reads in all.
 
-**Tests.** `tests/storage/test_redirected_tokens.py`, `tests/storage/test_origin_proxy.py`
+**Listings.** After a refusal, a listing now follows the redirect with the client that globs use. Its URL is presigned, and a gateway that keeps the query would pass the token on, as it did for a glob.
+So a listing refuses a location that repeats the token. If the target answers with no listing, as a status page does, the error is still the redirect.
+
+**`read_delta` stays refused.** `deltalake` sends its own requests, and the relay cannot edit them inside TLS. It can only let the token reach the other origin, or refuse.
+That refusal looked like an outage if listings were not redirected, so the job waited without limit. It now fails after 20 s and names the redirect.
+
+**Tests.** `tests/storage/test_redirected_listings.py`, `tests/storage/test_redirected_tokens.py`, `tests/storage/test_origin_proxy.py`

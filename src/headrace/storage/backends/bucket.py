@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import lru_cache
 from typing import TYPE_CHECKING, Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from obstore.store import AzureStore, GCSStore, S3Store
 
@@ -80,6 +80,7 @@ _TOKEN_REQUEST_PATTERN = re.compile(
     r"Error performing token request|S3 error: Error performing POST REDACTED"
     r"|://[^/ ]+/(latest/(api/token|meta-data/iam/)|v[12]/credentials)"
 )
+_TOKEN_PARAMETER_PATTERN = re.compile(r"[?&](?:X-Amz-Security-Token|sig)=([^&]+)")
 # STS reports throttling with the status 400.
 _THROTTLING_CODES = ("RequestLimitExceeded", "Throttling", "ThrottlingException")
 # A failed token request does not show whether the configuration is wrong, so it is retried.
@@ -108,6 +109,7 @@ class Bucket:
         # The service has reported a missing object with an error code.
         self._has_not_found_code = False
         self._last_found_key = ""
+        self._refusal_count = 0  # That of the origin proxy at the last `check_foreign_error`.
         # The response timeout of each key whose last request exceeded its timeout.
         self._timeouts_s: dict[str, float] = {}
         # When the current series of failed token requests began.
@@ -225,6 +227,8 @@ class Bucket:
         try:
             with http_client.translate_errors(uri):
                 chain = request_chain.RequestChain(uri, url, headers)
+                if action == "list" and (match := _TOKEN_PARAMETER_PATTERN.search(url)):
+                    chain.token = unquote(match[1])  # A gateway repeats the query of a listing.
                 with http_client.send_request(chain, statuses=statuses, action=action) as response:
                     yield response
         except StorageError as error:
@@ -320,6 +324,12 @@ class Bucket:
 
         Such a text quotes the response, which may echo credentials.
         """
+        if _TRANSPORT_PATTERN.search(text) and build_proxy_options(self.options):
+            from headrace.storage.backends.origin_proxy import get_refusal_count
+
+            previous_count, self._refusal_count = self._refusal_count, get_refusal_count()
+            if self._refusal_count > previous_count:  # The text does not show a refusal.
+                raise BlockedRedirectError(f"cannot read {uri}: {BlockedRedirectError.reason}")
         if _find_status(text) or _TRANSPORT_PATTERN.search(text):
             error = self._build_error(text, "read", uri)
             if isinstance(error, AmbiguousNotFoundError) and not self._has_not_found_code:
@@ -362,8 +372,7 @@ class Bucket:
 
     def _build_redirect_error(self, action: Action, key: str) -> BlockedRedirectError:
         error = BlockedRedirectError(
-            f"cannot {action} {self.uri}/{key}: the endpoint redirects to another origin, which "
-            "would get the session token or SAS token; configure the final endpoint"
+            f"cannot {action} {self.uri}/{key}: {BlockedRedirectError.reason}"
         )
         if self._has_succeeded:  # A gateway may redirect to a status page during an outage.
             error.timeout_s = HOST_OUTAGE_TIMEOUT_S

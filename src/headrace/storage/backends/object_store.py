@@ -103,10 +103,14 @@ class ObjectStore:
 
     def list_names(self, directory: str) -> list[str]:
         key = self._build_writable_key(directory)
-        with self._bucket.translate_errors("list", key):
-            listing = self._bucket.retrying_client.list_with_delimiter(key)
-        paths = (metadata["path"].rpartition("/") for metadata in listing["objects"])
-        return [name for parent, _, name in paths if parent == key]
+        try:
+            with self._bucket.translate_errors("list", key):
+                listing = self._bucket.retrying_client.list_with_delimiter(key)
+            keys = [metadata["path"] for metadata in listing["objects"]]
+        except BlockedRedirectError as error:
+            keys = [info.path for info in self._follow_listing(error, key, "", ListingOrder())]
+        paths = (item.rpartition("/") for item in keys)
+        return [name for parent, _, name in paths if parent == key and name]
 
     def list_by_prefix(self, name_prefix: str) -> Iterator[ObjectInfo]:
         """Yield the objects whose path starts with `name_prefix`, which may end within a name."""
@@ -223,7 +227,27 @@ class ObjectStore:
         return list(islice(filter(offset.__ne__, later_keys), len(expected_keys))) == expected_keys
 
     def _request_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
-        order, path_error_type = ListingOrder(), load_obstore().exceptions.InvalidPathError
+        order = ListingOrder()
+        try:
+            yield from self._request_pages(directory, offset, order)
+        except BlockedRedirectError as error:
+            yield from self._follow_listing(error, directory, offset, order)
+
+    def _follow_listing(
+        self, error: BlockedRedirectError, directory: str, offset: str, order: ListingOrder
+    ) -> Iterator[ObjectInfo]:
+        """Follow the redirect without the token. Its target may be a gateway's status page."""
+        try:
+            yield from self._list_without_obstore(directory, offset, order)
+        except StorageError as failure:
+            if isinstance(failure, StoreUnavailableError) and failure.has_error_code:
+                raise
+            raise error from None
+
+    def _request_pages(
+        self, directory: str, offset: str, order: ListingOrder
+    ) -> Iterator[ObjectInfo]:
+        path_error_type = load_obstore().exceptions.InvalidPathError
         with self._bucket.translate_errors("list", directory):
             try:
                 if not (is_regular_key(directory) and is_regular_key(offset)):
@@ -240,6 +264,11 @@ class ObjectStore:
                 if needs_oauth_token(self._bucket.uri) and not self._bucket.read_bearer_header():
                     reason = str(error).partition("\n")[0]
                     raise ValueError(f"{reason}; rename that object") from None
+        yield from self._list_without_obstore(directory, offset, order)
+
+    def _list_without_obstore(
+        self, directory: str, offset: str, order: ListingOrder
+    ) -> Iterator[ObjectInfo]:
         from headrace.storage.backends.azure_requests import list_azure_keys
         from headrace.storage.backends.s3_listing import list_all_keys
 

@@ -57,6 +57,11 @@ def register_urls(urls: list[str], variable_prefix: str) -> str:
     return _start_proxy(os.getpid()).register_routes(routes)
 
 
+def get_refusal_count() -> int:
+    """Return how many requests of this process the proxy has refused."""
+    return _start_proxy(os.getpid()).refusal_count
+
+
 def _is_supported(proxy_url: str) -> bool:
     return bool(parse_origin("http://" + proxy_url.partition("://")[2])) and (
         _is_socks_url(proxy_url) or bool(parse_origin(proxy_url))
@@ -69,6 +74,7 @@ def _is_socks_url(proxy_url: str) -> bool:
 
 class _Proxy:
     def __init__(self) -> None:
+        self.refusal_count = 0
         self._routes_by_header: dict[bytes, _Routes] = {}
         self._tasks: set[object] = set()  # The event loop has only weak references to them.
         self._password = os.urandom(16).hex()
@@ -102,7 +108,9 @@ class _Proxy:
                 routes = self._routes_by_header.get(match[0] if match else b"", {})
                 if (origin := _parse_target(head)) and origin in routes:
                     await _relay_connection(reader, writer, head, origin, routes[origin])
-                elif head.startswith(b"CONNECT"):
+                    return
+                self.refusal_count += 1
+                if head.startswith(b"CONNECT"):
                     writer.write(_TUNNEL_RESPONSE)
                     await reader.read(_CHUNK_BYTES)  # The client starts the TLS handshake.
                     writer.write(_TLS_REFUSAL)

@@ -30,6 +30,11 @@ _REFUSAL_PATTERN = re.compile(r"Parse\(\s*Status\b|AlertReceived\(\s*ExportRestr
 class BlockedRedirectError(UnexpectedResponseError):
     """The endpoint has redirected a request with a token to another origin."""
 
+    reason = (
+        "the endpoint redirects to another origin, which would get the session token or SAS "
+        "token; configure the final endpoint"
+    )
+
 
 def build_proxy_options(options: dict[str, str]) -> dict[str, str]:
     """Return the client options that block redirects, for the result of `read_cloud_options`."""

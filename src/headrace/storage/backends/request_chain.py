@@ -13,6 +13,7 @@ from urllib.request import Request, proxy_bypass
 
 from headrace.errors import StorageError
 from headrace.storage.backends.http_failures import build_read_error
+from headrace.storage.backends.redirects import BlockedRedirectError
 
 MAX_REDIRECT_COUNT = 10
 
@@ -28,6 +29,7 @@ class RequestChain:
     Attributes:
         origin: The scheme, the host in ASCII, and any port.
         target: The path and the query.
+        token: A secret that a server must not repeat in a redirect to another origin.
 
     Raises:
         ValueError: A URL is invalid.
@@ -35,6 +37,7 @@ class RequestChain:
 
     def __init__(self, uri: str, url: str = "", headers: Mapping[str, str] | None = None) -> None:
         self.uri = uri
+        self.token = ""
         self._common_headers = {**_DEFAULT_HEADERS, **(headers or {})}
         self._redirect_count = 0
         self._cookie_jar: Any = None
@@ -71,6 +74,8 @@ class RequestChain:
         is_same_origin = (source.hostname, source.port) == (target.hostname, target.port) and (
             source.scheme == target.scheme or is_upgrade
         )
+        if self.token and not is_same_origin and self.token in unquote(unquote(url)):
+            raise BlockedRedirectError(f"cannot read {self.uri}: {BlockedRedirectError.reason}")
         self._set_url(url, self._userinfo if is_same_origin else "")
         return True
 
