@@ -11,7 +11,9 @@ and until then `vacuum` refuses the table. While the error table includes no rec
 
 **Cost.** A deletion and a `vacuum` read the id column of the error table, as does the first new entry after a snapshot.
 
-**What stays open.** An input that changed and failed again within the gap keeps the previous version's entry, because entries have no version. A fix needs the id of the last record
-that changed entries in the summary, and must stay detectable after the next publication. It was not attempted.
+**An entry of a previous version.** An input that changed and failed again within the gap kept its old entry, because entries have no version and the ids were equal. The summary now has the last record
+that changed entries. An error table that is behind the value of the last snapshot has missed a pruned record. The next writer then makes all entries stale, since it cannot know which were replaced, and a job
+processes their inputs once more. A publication would hide the gap, also that of a writer that is killed before its first commit, so it stores the missed record in a transaction.
+A snapshot of an earlier release lacks the field, so its gaps stay undetected, and no upgrade repeats an input.
 
-**Tests.** The three with `error_table_is_older` in `tests/table/test_verification_limits.py`.
+**Tests.** The three with `error_table_is_older`, and `test_entries_are_replaced_once_although_later_ones_have_been_published`, in `tests/table/test_verification_limits.py`.

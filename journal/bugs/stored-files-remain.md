@@ -37,5 +37,15 @@ per input, and 4.2 to 4.8 s instead of 3.9 to 4.6 with 20 (three alternating run
 
 **Tests.** `tests/end_to_end/test_stored_file_deletion.py`.
 
+**Why a moved table cannot erase them.** A table was written at `/data/table`, with its objects in a bucket. `vacuum` runs at `/mnt/table` after a deletion, and `/data/table` does not exist on that machine.
+
+| Situation | Correct answer |
+|---|---|
+| The table was moved, or its volume is mounted at another path | Erase the objects |
+| The volume is a snapshot, and the original lives on another machine | Keep them, since its rows name them |
+
+Bytes, inodes and change times are equal in both, so recording those would not help. In a bucket, a moved table equals a copy of the moved table, and only one of them may erase. Erasing in the second
+situation loses committed data, so the objects stay and `vacuum` names their directory. Objects of release 187154c or earlier have no owner, so the first section applies to them.
+
 **What an independent test broke.** A vacuum of a moved table forgot its deletions. A stage that kept only the key of a URI was refused by replay after each erasure. A cumulative
 list of takedowns restarted the retention every week, so nothing was ever erased: now only the removal of an outcome restarts it. After an erasure, a replayed input still stores its objects once more.

@@ -10,6 +10,8 @@ from deltalake import DeltaTable, write_deltalake
 
 from headrace.errors import TableError
 from headrace.table.commit.deletion import delete_inputs
+from headrace.table.commit.ownership import OwnedTable
+from headrace.table.commit.preparation import PreparedTable
 from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.maintenance.verification import verify_table
 from tests.support.expected_failures import build_xfail_param
@@ -147,6 +149,28 @@ def test_job_replaces_an_outdated_entry_in_a_copy_whose_error_table_is_older(tmp
     run_job(backup, versions)
 
     assert read_outcomes(backup) == read_outcomes(table)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_entries_are_replaced_once_although_later_ones_have_been_published(
+    tmp_path, is_interrupted
+):
+    table, backup, versions = tmp_path / "table", tmp_path / "backup", {"a": ERROR + 4, "b": ERROR}
+    copy_errors_early(table, tmp_path / "early", partial(run_job, table, versions))
+    delete_inputs(table, ["b"])
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_errors"))
+    shutil.copytree(tmp_path / "early" / "_errors", backup / "_errors")
+    if is_interrupted:
+        OwnedTable(PreparedTable(str(backup)), "START", "interrupted").close()
+    del versions["b"]
+
+    run_job(backup, versions)
+    error_version = DeltaTable(backup / "_errors").version()
+    run_job(backup, versions)
+
+    assert read_outcomes(backup) == read_outcomes(table)
+    assert DeltaTable(backup / "_errors").version() == error_version
+    assert not verify_table(backup).violations
 
 
 def test_input_has_one_entry_in_a_copy_whose_error_table_is_older(tmp_path):

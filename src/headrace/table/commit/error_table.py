@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from headrace.errors import TableError
 from headrace.protocol.messages.outcome import DataFile
+from headrace.table.commit.record_chain import RecordChain
 from headrace.table.commit.records import RECORD_ID_TRANSACTION, Change, compute_file_digest
 from headrace.table.delta.actions import (
     Action,
@@ -49,6 +50,8 @@ _ARROW_TYPES = {"string": "string", "long": "int64", "boolean": "bool"}
 MAX_SMALL_FILE_COUNT = 32
 _SMALL_FILE_ROW_COUNT = 256
 _FILES_PER_READ = 16
+# The result of `find_missed_record`, which a later `record_id` would hide.
+_MISSED_RECORD_TRANSACTION = "headrace.missedRecordId"
 
 
 @dataclass
@@ -79,6 +82,12 @@ class ErrorTable:
         """The id of the last record that the table includes."""
         return self.log.state.transactions.get(RECORD_ID_TRANSACTION, 0)
 
+    def find_missed_record(self, chain: RecordChain) -> int:
+        """Return the last pruned record whose entries the table lacks, as in a live copy, or 0."""
+        if 0 < self.record_id < chain.base_error_record_id:
+            return chain.base_error_record_id
+        return self.log.state.transactions.get(_MISSED_RECORD_TRANSACTION, 0)
+
     def summarize_ids(self) -> tuple[int, int]:
         """Return the number of entries, and the `compute_file_digest` of their input ids."""
         columns = self._load_id_columns().values()
@@ -97,13 +106,16 @@ class ErrorTable:
         while self.log.state.metadata is None:
             self.log.try_append("CREATE TABLE", build_create_actions(ERROR_COLUMN_TYPES))
 
-    def publish_changes(self, changes: dict[int, Change], epoch: int) -> None:
-        """Apply those of the committed `changes` that the table does not include yet."""
+    def publish_changes(self, chain: RecordChain, epoch: int) -> None:
+        """Apply those of the changes of `chain` that the table does not include yet."""
+        changes = chain.changes
         while (backlog := self._compute_backlog(changes)).rows or backlog.replaced_ids:
             check_constraints(self.log)
             actions = build_column_actions(self.log.get_metadata(), ERROR_COLUMN_TYPES)
             actions += self._write_backlog(backlog, epoch)
             actions.append(build_transaction_action(RECORD_ID_TRANSACTION, max(changes)))
+            if missed_id := self.find_missed_record(chain):
+                actions.append(build_transaction_action(_MISSED_RECORD_TRANSACTION, missed_id))
             self.log.check_not_rolled_back()
             self.log.try_append("WRITE", actions)
 

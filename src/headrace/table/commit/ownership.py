@@ -200,6 +200,11 @@ class OwnedTable:
                 self.retry_on_missing_object(self._reconcile_files)
             if self.chain.lost_record_id:
                 self.retry_on_missing_object(self._stage_unrecorded_errors)
+            if (
+                self.error_table.find_missed_record(self.chain)
+                > self.chain.summary.missed_record_id
+            ):
+                self.retry_on_missing_object(self._stage_outdated_errors)
 
     def commit_draft(self, operation: str, build_draft: Callable[[], Draft]) -> None:
         """Commit atomically. `build_draft` runs again whenever another program commits first.
@@ -393,6 +398,12 @@ class OwnedTable:
             "have no valid outcome"
         )
 
+    def _stage_outdated_errors(self) -> None:
+        from headrace.table.repair.lost_records import stage_outdated_errors
+
+        stage_outdated_errors(self.store, self.chain, self.error_table, self.scratch_directory)
+        self._add_notice("the error table has missed commits, so its inputs are processed again")
+
     def _add_notice(self, text: str) -> None:
         logger.warning("%s: %s", self.log.display_uri, text)
         self.notices.append(text)
@@ -474,7 +485,7 @@ class OwnedTable:
         return True
 
     def _publish_errors(self) -> None:
-        publish = partial(self.error_table.publish_changes, self.chain.changes, self.epoch)
+        publish = partial(self.error_table.publish_changes, self.chain, self.epoch)
         self.retry_on_missing_object(publish)
 
     def _check_no_lost_writes(self, record_id: int, change: Change) -> None:

@@ -52,6 +52,8 @@ class RecordChain:
         self.parent_id = 0
         # The changes that are not in an archive, by record id, in commit order.
         self.changes: dict[int, Change] = {}
+        # `Summary.error_record_id` of the last snapshot, whose earlier records may be pruned.
+        self.base_error_record_id = 0
         self.has_staged_state = False
         # A later record that one of the logs names and the store lacks, until the next commit.
         self.lost_record_id = 0
@@ -150,6 +152,7 @@ class RecordChain:
         """Advance the chain by a committed `record`."""
         if isinstance(record.base, Summary):
             self.summary, self.changes, self._size_bytes = record.base, {}, 0
+            self.base_error_record_id = record.base.error_record_id
         self.head_id, self.has_staged_state = record_id, False
         self.parent_id = record.parent_id or 0
         self.lost_record_id, self.uncommitted_paths = 0, []

@@ -117,6 +117,10 @@ class Summary(Struct, kw_only=True):
     table_totals: Totals = Totals()
     # `compute_file_digest` of the input ids in the error table.
     error_digest: int = 0
+    # The last record that has changed error entries, or 0 if an earlier release has omitted this.
+    error_record_id: int = 0
+    # The last `ErrorTable.find_missed_record` for which the entries have been made stale.
+    missed_record_id: int = 0
     # The job that committed last.
     job_id: str | None = None
     job_totals: Totals = Totals()
@@ -223,6 +227,8 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
     summary.error_digest ^= compute_file_digest(
         [*change.replaced_ids, *(entry.input_id for entry in change.errors)]
     )
+    if change.errors or change.replaced_ids:
+        summary.error_record_id = record_id
     summary.replacement_count = count_replacements(summary, change)
     if change.is_final:
         summary.final_epoch = get_record_epoch(record_id)

@@ -114,7 +114,7 @@ def _publish_deletions(snapshot: TableSnapshot) -> None:
     )
     if has_deletion and snapshot.has_committed_head:
         with suppress(ObjectNotFoundError):  # The plan finds out why a file is missing.
-            error_table.publish_changes(chain.changes, get_record_epoch(chain.head_id))
+            error_table.publish_changes(chain, get_record_epoch(chain.head_id))
 
 
 def _compute_cutoff(

@@ -24,17 +24,32 @@ def stage_unrecorded_errors(
             store, chain, lambda index: index.find_ids(input_ids), scratch_directory
         )
         # An input that also has an output is stale for that reason.
-        input_ids = list(compress(input_ids, ~states.has_output))
-        entry = IndexEntry(
-            packed_input_ids=pack_input_ids(input_ids),
-            outcome=Outcome.ERROR,
-            packed_versions=pack_versions([_LOST_VERSION] * len(input_ids)),
-            revision=chain.summary.revision,
-        )
-        chain.stage_entries([entry] if input_ids else [])
+        _stage_lost_versions(chain, list(compress(input_ids, ~states.has_output)))
     totals, (error_count, error_digest) = chain.summary.table_totals, error_table.summarize_ids()
     chain.update_summary(
         table_totals=totals.add_counts(0, error_count - totals.error_count, 0),
         error_digest=error_digest,
         is_progress_outdated=True,
     )
+
+
+def stage_outdated_errors(
+    store: TableStore, chain: RecordChain, error_table: ErrorTable, scratch_directory: Path
+) -> None:
+    """Make all entries stale, since a commit that the error table has missed may replace any."""
+    input_ids = error_table.list_ids_since(0)
+    states = search_index(store, chain, lambda index: index.find_ids(input_ids), scratch_directory)
+    _stage_lost_versions(chain, list(compress(input_ids, states.outcomes == Outcome.ERROR)))
+    chain.update_summary(
+        missed_record_id=error_table.find_missed_record(chain), is_progress_outdated=True
+    )
+
+
+def _stage_lost_versions(chain: RecordChain, input_ids: list[str]) -> None:
+    entry = IndexEntry(
+        packed_input_ids=pack_input_ids(input_ids),
+        outcome=Outcome.ERROR,
+        packed_versions=pack_versions([_LOST_VERSION] * len(input_ids)),
+        revision=chain.summary.revision,
+    )
+    chain.stage_entries([entry] if input_ids else [])
