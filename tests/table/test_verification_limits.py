@@ -139,9 +139,7 @@ def test_deletion_is_repeated_in_a_copy_whose_error_table_is_older(tmp_path, com
     assert not verify_table(backup).violations
 
 
-@pytest.mark.parametrize(
-    "version", [ERROR, build_xfail_param(ERROR + 4, reason="an entry has no version")]
-)
+@pytest.mark.parametrize("version", [ERROR, ERROR + 4])
 def test_job_replaces_an_outdated_entry_in_a_copy_whose_error_table_is_older(tmp_path, version):
     table, backup, versions = tmp_path / "table", tmp_path / "backup", {"a": version, "b": ERROR}
     copy_errors_early(table, backup, partial(run_job, table, versions))
