@@ -145,3 +145,15 @@ def test_full_lance_target_is_named(tmp_path, monkeypatch, method_name):
 
     with pytest.raises(StoreFullError, match=r"cannot write .*/target/.*No space left"):
         hr.export_table(table, tmp_path / "target", "lance")
+
+
+def test_iceberg_refuses_the_schema_that_an_earlier_release_has_proposed(
+    write_rows, tmp_path, monkeypatch
+):
+    table = write_rows({"a": [{"box": {"area": 1}, "box.area": 2}]})
+    with monkeypatch.context() as context, pytest.raises(ValueError, match="multiple fields"):
+        context.setattr(iceberg, "_find_schema_error", lambda schema: "")
+        hr.export_table(table, tmp_path / "target", "iceberg")
+
+    with pytest.raises(TableError, match="Iceberg cannot hold"):
+        hr.export_table(table, tmp_path / "target", "iceberg")

@@ -64,6 +64,7 @@ class Exporter:
     def run(self) -> ExportRecord:
         """Return the published record of the table's current version, or of a later one."""
         first_source = load_table_version(self._table)
+        self._check_schema(first_source)  # An earlier release may have proposed such a schema.
         first_generation = None
         while True:
             record = self._claim_target(first_source)
@@ -96,7 +97,6 @@ class Exporter:
         while (record := records.load_record(self._target)) is None:
             info = next(iter(self._list_target().values()), None)
             if info is None:
-                self._check_schema(source)
                 claim = ExportRecord(format=self._format_name, table_id=source.table_id)
                 records.propose_record(self._target, claim)
             elif records.find_last_generation(self._target) is None:
