@@ -5,7 +5,7 @@
 | Fault | What happened | Now |
 |---|---|---|
 | `https://` for a server without TLS | `obstore`'s clients waited without limit with "error sending request" | Named at once |
-| No common cipher, a required client certificate, a proxy's 407 for `CONNECT` | Every client waited | Named at once |
+| No common cipher, a required client certificate, a proxy's 403 or 407 for `CONNECT` | Every client waited | Named at once |
 | A redirect loop | `obstore`'s clients waited | Named at once |
 | An endpoint without a scheme, with an invalid port or with a space | A panic of `obstore` | Refused when the bucket is opened, as is a line break in the region, key id or token |
 | A wrong region without `x-amz-bucket-region` | "HTTP 301" or "HTTP 400" | The region comes from the body, or the message names `AWS_REGION` |
@@ -15,7 +15,9 @@
 **Fix.** One table, in `connection_failures.py`, classifies the text of all clients. A cause is permanent only until the endpoint has responded to the process, because a gateway that restarts can fail handshakes too.
 If the host name of a cloud's own endpoint does not exist, the region or account is wrong, so the client gives up after 20 s. That is tested only with the text of a failed lookup.
 
-**What stays an outage.** `obstore` hides the status of a proxy's other refusals, so its 403 looks like a 502. A TLS server that resets a plain request looks like one that restarts.
-The name of a custom endpoint may exist only once its container runs. The notice of the outage now names the proxy or the host name.
+`obstore` hides whether a proxy has answered 403 or 502, so the client asks a plain HTTP proxy once more itself.
+
+**What stays an outage.** A TLS server that resets a plain request looks like one that restarts.
+The name of a custom endpoint may exist only once its container runs. The notice of the outage now names that cause.
 
 **Test.** `tests/storage/test_permanent_failures.py`.

@@ -182,3 +182,20 @@ def test_wrong_endpoint_is_named(start_http_server, set_endpoint, operation, sta
 
     with pytest.raises((StoreAccessError, ManifestError), match=reason):
         access_bucket("s3://bucket", operation)
+
+
+@pytest.mark.parametrize(("uri", "operation"), BUCKET_CLIENTS)
+@pytest.mark.parametrize("status", [403, 502])
+def test_proxy_that_forbids_the_endpoint_differs_from_an_outage(
+    start_http_server, set_endpoint, monkeypatch, uri, operation, status
+):
+    monkeypatch.setattr(RequestHandler, "do_CONNECT", RequestHandler.do_GET, raising=False)
+    proxy_url = start_http_server(lambda request: request.send_body(b"", status))
+    for name, value in {"no_proxy": "", "https_proxy": proxy_url}.items():
+        monkeypatch.setenv(name, value)
+        monkeypatch.setenv(name.upper(), value)
+    set_endpoint("https://127.0.0.1:1")
+    reason = "proxy forbids this host" if status == 403 else "counts as an outage"
+
+    with pytest.raises((StoreAccessError, ManifestError, AssertionError), match=reason):
+        access_bucket(uri, operation)

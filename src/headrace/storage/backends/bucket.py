@@ -30,6 +30,7 @@ from headrace.storage.backends.cloud_options import (
     read_gcs_url,
 )
 from headrace.storage.backends.connection_failures import (
+    FAILED_TUNNEL,
     UNRESOLVED_HOST,
     classify_connection_failure,
 )
@@ -353,6 +354,11 @@ class Bucket:
         if not (failure := classify_connection_failure(debug_text)):
             return error
         if not self._has_responded:
+            if failure is FAILED_TUNNEL and (match := re.search(r"https://[^/\s,]+", debug_text)):
+                from headrace.storage.backends.http_client import probe_tunnel
+
+                prefix = {"s3": "AWS", "gs": "GOOGLE", "az": "AZURE"}[self.cloud]
+                failure = probe_tunnel(match[0], prefix) or failure
             message = f"cannot {action} {self.uri}/{key}: {failure.reason}"
             if failure.is_permanent:
                 return StoreAccessError(message)

@@ -13,6 +13,8 @@ class ConnectionFailure(NamedTuple):
 
 
 UNRESOLVED_HOST = ConnectionFailure("the host name does not exist", is_permanent=False)
+# `obstore` hides the status, which may be that of an outage.
+FAILED_TUNNEL = ConnectionFailure("the proxy has not connected", is_permanent=False)
 
 _FAILURES_BY_PATTERN = {
     r"WRONG_VERSION_NUMBER|RECORD_LAYER_FAILURE|InvalidMessage\(\s*InvalidContentType": (
@@ -35,8 +37,7 @@ _FAILURES_BY_PATTERN = {
     ),
     r"Tunnel connection failed: 403": ConnectionFailure("HTTP 403: the proxy forbids this host"),
     r"source: TooManyRedirects": ConnectionFailure("too many redirects"),
-    # `obstore` hides the status, which may be that of an outage.
-    r"TunnelUnsuccessful": ConnectionFailure("the proxy has not connected", is_permanent=False),
+    r"TunnelUnsuccessful": FAILED_TUNNEL,
     r"lookup address information: (Name or service not known|No address)": UNRESOLVED_HOST,
     r"kind: ConnectionRefused": ConnectionFailure("connection refused", is_permanent=False),
 }

@@ -4,9 +4,10 @@ import http.client
 import os
 import ssl
 from collections.abc import Container, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import lru_cache
 from typing import Any
+from urllib.parse import urlsplit
 
 import urllib3
 from urllib3 import BaseHTTPResponse, exceptions
@@ -15,13 +16,17 @@ from urllib3.connection import HTTPConnection, HTTPSConnection
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket_failures import Action
 from headrace.storage.backends.certificates import get_tls_context
+from headrace.storage.backends.connection_failures import (
+    ConnectionFailure,
+    classify_connection_failure,
+)
 from headrace.storage.backends.http_failures import (
     SOCKET_TIMEOUT_S,
     HostUnavailableError,
     build_read_error,
     translate_transport_error,
 )
-from headrace.storage.backends.origins import parse_origin
+from headrace.storage.backends.origins import find_proxy_url, parse_origin
 from headrace.storage.backends.request_chain import RequestChain, encode_userinfo
 from headrace.storage.backends.responses import (
     ERROR_BODY_BYTES,
@@ -30,6 +35,7 @@ from headrace.storage.backends.responses import (
 )
 
 _HOST_COUNT = 16
+_PROBE_TIMEOUT_S = 5.0
 _IDLE_CONNECTION_COUNT = 64
 # urllib3 would log the target of a request, and normalize it, which invalidates signatures.
 _TARGET_HEADER = ":path"
@@ -66,6 +72,24 @@ def find_redirect_target(uri: str, url: str) -> str | None:
                 if not _follow_redirect(chain, response):
                     return None
     return chain.url
+
+
+def probe_tunnel(url: str, variable_prefix: str) -> ConnectionFailure | None:
+    """Return why the plain HTTP proxy that `obstore` uses for `url` refuses its host, or None."""
+    origin = parse_origin(url)
+    proxy = parse_origin(proxy_url := find_proxy_url(origin, variable_prefix) if origin else "")
+    if not (origin and proxy and proxy.scheme == "http"):
+        return None
+    userinfo = urlsplit(proxy_url).netloc.rpartition("@")[0]
+    headers = {"Proxy-Authorization": encode_userinfo(userinfo)} if userinfo else {}
+    connection = http.client.HTTPConnection(proxy.host, proxy.port, _PROBE_TIMEOUT_S)
+    with closing(connection), suppress(http.client.HTTPException):
+        connection.set_tunnel(origin.host, origin.port, headers)
+        try:
+            connection.connect()
+        except OSError as error:
+            return classify_connection_failure(str(error))
+    return None
 
 
 @contextmanager
