@@ -258,3 +258,28 @@ def test_crashes_that_stored_parts_have_passed_show_that_crashes_are_transient()
             store_part(cluster, index)
         cluster.passes_canaries = True
         assert wait_for_retry(cluster)
+
+
+@pytest.mark.parametrize("is_report_late", [False, True])
+@pytest.mark.parametrize(
+    ("row_keys", "expected_positions"),
+    [([7] * 3, [LAST_POSITION]), ([key // 2 for key in range(2, 100)], [])],
+    ids=["one_row", "each_row_twice"],
+)
+def test_parts_before_a_failing_row_do_not_delay_its_entry(
+    row_keys, expected_positions, is_report_late
+):
+    cluster = start_last_input()
+
+    for index, row_key in enumerate(row_keys):
+        if not is_report_late:
+            store_part(cluster, index)
+        cluster.passes_canaries = False
+        cluster.report_failure("a", LAST_POSITION, exact_row_key=row_key)
+        if is_report_late:
+            store_part(cluster, index)
+        cluster.passes_canaries = True
+        cluster.advance_time(1)
+        wait_for_retry(cluster)
+
+    assert list(cluster.table.errors) == expected_positions

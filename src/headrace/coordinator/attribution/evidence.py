@@ -101,9 +101,12 @@ class StageEvidence:
         return self.refusal_counts.total() > _REFUSAL_INCREMENT
 
     def hold_input(self, report: FailedInput) -> None:
+        record = self._context.records[report.position]
+        row_key, record.retained_row_key = record.retained_row_key, None
+        if row_key and row_key != report.failure.exact_row_key:
+            record.counted = tuple(i for i in record.counted if i.failure.exact_row_key != row_key)
         if report.position in self.summarized.positions:
             [summary] = self.summarized.take_summaries(BitMap([report.position]))
-            record = self._context.records[report.position]
             record.attempt_count += summary.attempt_count
             record.first_failure = self.spec.name, summary.first_failure_s
         self._input_count += report.position not in self.held
@@ -189,11 +192,15 @@ class StageEvidence:
         """Remove all but the last `kept_count` counted failures, unless the input is at fault."""
         position, counted = record.report.position, record.list_counted(self.spec.name)
         removed = [i for i in counted[: len(counted) - kept_count] if i.failure.kind != "invalid"]
+        latest = record.report.failure
+        if latest.kind == "error" and latest.exact_row_key:  # The parts may precede its row.
+            retained = [i for i in removed if i.failure.exact_row_key == latest.exact_row_key]
+            removed = [item for item in removed if item not in retained]
+            record.retained_row_key = latest.exact_row_key if retained else record.retained_row_key
         if not removed:
             return
         record.counted = tuple(item for item in record.counted if item not in removed)
         # As in `_has_enough_failures`, which will not see both rows.
-        latest = record.report.failure
         row_keys = {i.failure.row_key for i in removed if i.failure.error_type == latest.error_type}
         if latest.row_key and row_keys - {latest.row_key, None, 0}:
             self.transient_counts |= Counter([latest.error_type])

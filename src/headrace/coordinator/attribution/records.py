@@ -51,6 +51,8 @@ class FailureRecord(Struct, gc=False):
     is_retryable: bool = False
     # The failures that no executor, worker or outage of their stage can have caused.
     counted: tuple[CountedFailure, ...] = ()
+    # The `exact_row_key` of those that stay counted after a stored part, if that row fails next.
+    retained_row_key: int | None = None
     # The stage and time of its first counted failure, if an earlier record of the input had that.
     first_failure: tuple[str, float] | None = None
     # Its latest failures in a row whose executors may have been broken.
