@@ -57,5 +57,6 @@ def test_replaced_version_counts_as_an_input_after_a_takeover(cluster, tmp_path)
 
     active.kill_processes()
     wait_until(job, lambda: job.get_status().event_counts.get("coordinator_changed"))
+    wait_until(job, lambda: job.get_status().state == "running")
 
     check_counts(job)
