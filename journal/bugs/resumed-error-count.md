@@ -14,6 +14,8 @@ It now uses the same total, which each commit limits to the manifest's current e
 
 **Open.** An independent test found that a stopped `retry_errors` job now counts a moved entry twice if its input fails again, up to the number of current entries.
 The total cannot tell that entry from an earlier job's. The fix stays, because the previous error needed no `retry_errors`.
+An entry does not name its job, and the previous manifest is gone, so only new data in the table's records could decide it.
+A hash of each failed id in every summary would, at an estimated 3 bytes per entry for all jobs; it was not built. Forgetting the moved entries of such a job would report too few.
 
 **Tests.** `tests/table/test_resumed_counts.py`, and `test_cancelled_job_counts_the_error_entries_whose_positions_have_moved` in
 `tests/faults/test_job_requests.py`.

@@ -23,7 +23,6 @@ CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # Each entry is a name, an attribute of the status and a description. `_total` marks a counter.
 _JOB_METRICS = [
     ("inputs", "input_count", "Rows in the manifest."),
-    ("committed_inputs_total", "committed_count", "Inputs whose output is committed."),
     ("error_inputs", "error_count", "Inputs with an error entry."),
     ("skipped_inputs", "skipped_count", "Inputs that had an outcome before the job."),
     ("changed_inputs", "changed_count", "Inputs whose earlier outcome the job replaces."),
@@ -33,11 +32,16 @@ _JOB_METRICS = [
     ("peak_memory_ratio", "peak_memory_share", "The highest ratio of memory to budget."),
     ("remaining_inputs", "remaining_count", "Inputs that an unfinished job has yet to process."),
     ("unscanned_shards", "unscanned_count", "Shards whose inputs are not all known yet."),
-    ("rows_total", "row_count", "Committed output rows."),
     ("elapsed_seconds", "elapsed_s", "Running time."),
     ("eta_seconds", "eta_s", "Estimated time until the job ends."),
 ]
-_TABLE_METRICS = [item for item in _JOB_METRICS if item[1] in TableStatus.__struct_fields__]
+_COMMIT_METRICS = [
+    ("committed_inputs_total", "committed_count", "Inputs whose output is committed."),
+    ("rows_total", "row_count", "Committed output rows."),
+]
+_TABLE_METRICS = [
+    item for item in _JOB_METRICS + _COMMIT_METRICS if item[1] in TableStatus.__struct_fields__
+]
 _STAGE_METRICS = [
     ("executors", "executor_count", "Running executors."),
     ("queued_bytes", "queued_bytes", "Bytes that wait for the stage."),
@@ -87,18 +91,26 @@ class _StatusCollector:
             desired.add_metric([resource], count)
         yield desired
         job_rows = [([job.job_id], job) for job in jobs]
-        table_rows = [([job.job_id, uri], t) for job in jobs for uri, t in job.tables.items()]
-        stage_rows = [([job.job_id, stage.name], stage) for job in jobs for stage in job.stages]
+        current = [job for job in jobs if not _has_saved_counts(job)]
+        table_rows = [([job.job_id, uri], t) for job in current for uri, t in job.tables.items()]
+        stage_rows = [([job.job_id, stage.name], stage) for job in current for stage in job.stages]
         circuit_rows = [
             ([job.job_id, circuit.stage], circuit) for job in jobs for circuit in job.open_circuits
         ]
         worker_rows = [([worker.spec.worker_id], worker) for worker in workers]
         yield from _build_families("job", _JOB_METRICS, ["job_id"], job_rows)
+        current_rows = [([job.job_id], job) for job in current]
+        yield from _build_families("job", _COMMIT_METRICS, ["job_id"], current_rows)
         yield from _build_event_families(jobs)
         yield from _build_families("table", _TABLE_METRICS, ["job_id", "table"], table_rows)
         yield from _build_families("stage", _STAGE_METRICS, ["job_id", "stage"], stage_rows)
         yield from _build_families("stage", _CIRCUIT_METRICS, ["job_id", "stage"], circuit_rows)
         yield from _build_families("worker", _WORKER_METRICS, ["worker_id"], worker_rows)
+
+
+def _has_saved_counts(job: JobStatus) -> bool:
+    """They lag until a successor has read the table, and Prometheus would see a reset."""
+    return job.state in ("queued", "starting") and "coordinator_changed" in job.event_counts
 
 
 def _clear_backlog(job: JobStatus) -> JobStatus:

@@ -21,6 +21,7 @@ from headrace.coordinator.commands import (
 )
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.logs import LogRing, contains_uri, redact_and_truncate
+from headrace.coordinator.saved_progress import copy_progress, has_progressed
 from headrace.coordinator.scheduling.electorate import Electorate
 from headrace.coordinator.scheduling.exclusions import Exclusions
 from headrace.coordinator.silence import describe_silence
@@ -121,6 +122,8 @@ class Job:
     # No waiter is answered before this time while a save is pending.
     save_deadline_s: float = math.inf
     next_history_save_s: float = -math.inf
+    # A save of the progress alone does not delay that of an event.
+    next_progress_save_s: float = -math.inf
 
     @property
     def job_id(self) -> str:
@@ -175,6 +178,13 @@ class Job:
 
     def set_state(self, state: JobState, message: str = "") -> None:
         self.status = replace(self.status, state=state, message=redact_and_truncate(message))
+
+    def keep_progress(self, time_s: float) -> bool:
+        """Copy the run's counts to `status`, which outlasts it. Return whether they changed."""
+        previous = self.status
+        if self.fill_status:
+            self.status = copy_progress(previous, self.fill_status(previous, time_s))
+        return has_progressed(previous, self.status)
 
     def get_status(self, time_s: float) -> JobStatus:
         if self.save_error:
@@ -311,8 +321,12 @@ class JobQueue:
             elif job.history.has_unsaved_changes and time_s >= job.next_history_save_s:
                 job.history.has_unsaved_changes = False
                 job.next_history_save_s = time_s + HISTORY_SAVE_INTERVAL_S
-                history = job.history.take_snapshot()
-                self._outbox.add_command(SaveHistory(job.sequence_number, history))
+                job.keep_progress(time_s)
+                self._save_history(job, time_s)
+            elif time_s >= job.next_progress_save_s:
+                job.next_progress_save_s = time_s + HISTORY_SAVE_INTERVAL_S
+                if job.keep_progress(time_s):
+                    self._save_history(job, time_s)
         for job in self.jobs.values():
             self._answer_waiters(job, time_s)
 
@@ -356,6 +370,11 @@ class JobQueue:
         del self.jobs[job.job_id]
         self._outbox.add_command(DeleteJob(job.sequence_number))
 
+    def _save_history(self, job: Job, time_s: float) -> None:
+        job.next_progress_save_s = time_s + HISTORY_SAVE_INTERVAL_S
+        history = replace(job.history.take_snapshot(), progress=job.status)
+        self._outbox.add_command(SaveHistory(job.sequence_number, history))
+
     def _save_definition(self, job: Job, time_s: float) -> None:
         history = job.history.take_snapshot()
         record = JobRecord(job.sequence_number, job.job_id, job.spec, None, history, job.admission)
@@ -378,6 +397,8 @@ class JobQueue:
                 table_statuses=dict.fromkeys(uris, TableStatus()),
                 priority=spec.priority,
             )
+            if record.history and record.history.progress:
+                status = copy_progress(status, record.history.progress)
         logs = LogRing(self._get_unix_time_s)
         emit_log = partial(self._log_event, job_id, logs)
         history = EventHistory(self._get_unix_time_s, emit_log, record.history)

@@ -128,6 +128,8 @@ class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     failures: JobFailures | None = None
     # The workers that have joined when their rows could be compared with none of the table.
     unchecked_worker_count: int = 0
+    # Only in `--state`: the counts from which a successor's status starts.
+    progress: "JobStatus | None" = None
 
 
 class LogRecord(Struct, frozen=True, kw_only=True):
@@ -162,7 +164,7 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     starts_branch: bool = False
     # With several tables: the index in `JobStatus.tables` of each that gets the stage's output.
     table_indexes: tuple[int, ...] = ()
-    # How long calls have run without one that has returned or yielded, from 10 s on.
+    # How long calls have run without one that has returned or yielded, from 15 s on.
     silent_s: float = 0.0
 
 
