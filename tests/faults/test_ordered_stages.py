@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import os
 import signal
 import time
 
@@ -21,12 +22,17 @@ def split_window(window):
         yield {"input_index": window["input_index"][offset], "frame": frame + error}
 
 
-async def call_service(row, log_path):
-    start_s = read_clock()
-    await asyncio.sleep(0.002)
-    with open(log_path, "a") as file:
-        file.write(f"{start_s} {read_clock()}\n")
-    return row
+class ServiceCaller:
+    """It opens its log once, because each open waits for the supervisor."""
+
+    def __init__(self, log_path):
+        self._log_fd = os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+    async def __call__(self, row):
+        start_s = read_clock()
+        await asyncio.sleep(0.002)
+        os.write(self._log_fd, f"{start_s} {read_clock()}\n".encode())
+        return row
 
 
 def number_rows(rows):
@@ -43,7 +49,12 @@ def start_job(cluster):
         decoded.window(WINDOW_SIZE)
         .flat_map(split_window)
         .map_batches(Embedder, name="embed", resources={"model": 1})
-        .map(call_service, fn_args=(log_path,), max_concurrency=MAX_CONCURRENCY)
+        .map(
+            ServiceCaller,
+            name="call_service",
+            fn_constructor_args=(log_path,),
+            max_concurrency=MAX_CONCURRENCY,
+        )
         .flat_map_groups(number_rows)
         .write_delta(cluster.table_uri)
     )
