@@ -20,5 +20,6 @@ The coordinator then gets the same messages as from a healthy worker whose sampl
 
 The same test limited the store to 2 MB/s. The ballots of all six workers waited behind their own uploads, the election timed out without one, and all joined unchecked: 600 to 700 of 3,600 rows were wrong.
 
-The election's timeout now stands still while most voters report that they await an upload. Without any ballot, an error that may be an outage extends it to the job's 10 minutes.
+While most voters have no ballot, the election's timeout now restarts with each bundle of one of them, and stands still while the job has the incident `store_outage`.
+The voters' own flags for a stalled writer were tried first. They passed the state machine's test, but real workers clear them while only a ballot waits, and 500 rows were still wrong. Without any ballot, an error that may be an outage extends it to the job's 10 minutes.
 Uploading ballots first was not built, because the uploader's order is what makes a report durable.

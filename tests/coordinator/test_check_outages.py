@@ -71,22 +71,23 @@ def test_outage_that_resumes_right_after_a_workers_first_rows_does_not_exempt_it
     assert positions["x"] not in cluster.table.outputs
 
 
-@pytest.mark.parametrize(
-    "cause", ["service", "is_writer_stalled", "overdue_upload_s", "is_flushing"]
-)
+@pytest.mark.parametrize("cause", ["service", "store", "backlog"])
 def test_first_election_outlasts_a_long_outage_or_a_slow_store(cause):
     cluster = Cluster().start_first_job("xab")
     positions = cluster.finish_inputs("xa")
     if cause == "service":
         cluster.compute_row = lambda *_: OUTAGE
     else:
-        cluster.hanging_ids.update("xab")
-        for worker_id in "xab":
-            cluster.send_heartbeat(worker_id, **{cause: 1})
-    cluster.run_workers(400)
+        cluster.hanging_ids.update("ab")
+    for index in range(200):
+        if cause == "store":
+            cluster.send_heartbeat("b", overdue_upload_s=1.0)
+        elif cause == "backlog" and index % 40 == 0:
+            cluster.finish_inputs("b")
+        cluster.run_workers(2)
     vars(cluster).pop("compute_row", None)
     cluster.hanging_ids.clear()
 
     cluster.run_workers(30)
 
-    assert list(cluster.table.outputs) == [positions["a"]]
+    assert [key for key in "xa" if positions[key] in cluster.table.outputs] == ["a"]

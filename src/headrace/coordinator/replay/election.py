@@ -125,8 +125,6 @@ class Election:
         if not all(self._voter_ids.values()):
             self._progress_s = time_s  # The job waits for a worker.
             return None
-        if self._awaits_store():
-            self._progress_s = time_s
         has_timed_out = time_s >= self._progress_s + self.timeout_s
         if has_timed_out:
             self._progress_s = time_s
@@ -151,6 +149,15 @@ class Election:
     def set_timeout(self, timeout_s: float) -> None:
         """It counts from now."""
         self.timeout_s, self._progress_s = timeout_s, self._context.time_s
+
+    def record_backlog(self, worker_id: str | None = None) -> None:
+        """Restart the timeout if most ballots may be queued behind uploads.
+
+        `worker_id` has finished one. None stands for a store that is slow or unavailable.
+        """
+        ids = [key for key, voter in self._voters.items() if not self._is_ready(voter.ballot)]
+        if 2 * len(ids) > len(self._voters) and worker_id in (None, *ids):
+            self._progress_s = self._context.time_s
 
     def prepare_checks(self, worker_ids: Iterable[str]) -> None:
         """Let workers that do not vote run the sample meanwhile, because an input may be long."""
@@ -188,15 +195,6 @@ class Election:
             key: self._voters.get(key) or _Voter(self._other_ballots.pop(key, None))
             for key in worker_ids
         }
-
-    def _awaits_store(self) -> bool:
-        """Return whether most voters have unfinished ballots behind uploads of their own."""
-        keys = (key for key, voter in self._voters.items() if not self._is_ready(voter.ballot))
-        heartbeats = filter(None, map(self._context.heartbeats.get, keys))
-        count = sum(
-            bool(h.is_writer_stalled or h.overdue_upload_s or h.is_flushing) for h in heartbeats
-        )
-        return 2 * count > len(self._voters)
 
     def _rank_voter(self, worker_id: str) -> tuple[int, int, str]:
         missing_count = sum(not self._has_share((index, worker_id)) for index in self._limits)

@@ -80,6 +80,7 @@ class Probation:
         self._context = context
         self._limits = limits
         self._electorate = electorate
+        self._history = history
         self._recent_outputs = recent_outputs
         self._outstanding = outstanding
         self._max_row_count = max_row_count
@@ -207,6 +208,8 @@ class Probation:
         time_s = self._context.time_s
         if _has_rows(report):
             self._last_rows_s = time_s
+        if self._election and not self._election.has_failed:
+            self._election.record_backlog(worker_id)
         if self._has_matched(report):
             self._record_reference(report)
             return False
@@ -275,6 +278,8 @@ class Probation:
             return None
         if self._voters.awaits_voters(self._indexes):
             return None
+        if any(item.kind == "store_outage" for item in self._history.list_incidents()):
+            election.record_backlog()
         result = election.advance(self._get_working_time)
         if result is None:
             self._limits.voter_shares[self._context.table_index] = election.needed_shares
