@@ -4,6 +4,7 @@ import pytest
 
 from headrace.protocol.messages.failure import Failure
 from tests.coordinator.test_first_commit import OUTAGE, Cluster
+from tests.support.replay_harness import STORED_ROW
 
 ERROR = Failure(stage="embed", error_type="RuntimeError", message="")
 
@@ -38,13 +39,33 @@ def test_differing_worker_that_joins_in_an_outage_commits_no_row(
     assert cluster.list_excluded_ids() == ["x"]
 
 
-def test_output_without_rows_does_not_show_the_end_of_an_outage():
-    cluster = start_job_with_failing_checks(OUTAGE, "x", has_other_worker=True)
+@pytest.mark.parametrize("failure", [OUTAGE, ERROR])
+@pytest.mark.parametrize("is_part", [False, True])
+def test_output_without_rows_does_not_show_the_end_of_an_outage(failure, is_part):
+    cluster = start_job_with_failing_checks(failure, "x", has_other_worker=True)
 
-    cluster.finish_input("x", row=None)
+    cluster.store_part("x") if is_part else cluster.finish_input("x", row=None)
     cluster.run_workers(30)
 
     assert (len(cluster.table.outputs), cluster.get_status().unchecked_worker_count) == (2, 1)
+
+
+@pytest.mark.parametrize(
+    ("worker_id", "has_other_worker"), [("b", False), ("b", True), ("x", True)]
+)
+def test_empty_outputs_of_a_worker_that_cannot_run_the_sample_are_confirmed(
+    worker_id, has_other_worker
+):
+    cluster = start_job_with_failing_checks(OUTAGE, worker_id, has_other_worker=has_other_worker)
+    committed = cluster.table.outputs.copy()
+    row = STORED_ROW if worker_id == "x" else None
+    cluster.compute_row = lambda _, position: OUTAGE if position in committed else row
+
+    positions = cluster.finish_input(worker_id, row=None).bundle.positions
+    cluster.run_workers(10)
+
+    assert (positions <= cluster.table.outputs) == (worker_id == "b")
+    assert cluster.get_admission(worker_id).unmatched_mask
 
 
 @pytest.mark.parametrize("has_other_worker", [False, True])

@@ -6,6 +6,7 @@ and its `Admission.probation_id` follows its rows into each report of a writer.
 
 import math
 from collections.abc import Callable, Iterable
+from itertools import chain
 from typing import Literal, NamedTuple, TypeGuard
 
 from pyroaring import BitMap
@@ -152,14 +153,18 @@ class Probation:
             self._voters.add_worker(spec, has_matched=True)
         self.record_match(probation_id)
 
-    def has_reported(self, worker_id: str, start_s: float, *, needs_rows: bool) -> bool:
-        """Return whether a report of the worker's output has been held after `start_s`."""
+    def record_failed_check(self, worker_id: str) -> None:
+        """Until it has rows, the worker cannot be compared, so others confirm its empty outputs."""
+        producer = self.workers[worker_id]
+        producer.has_failed_check = self._is_due = True
+        self._changed_ids.add(producer.probation_id)
+
+    def has_reported_rows(self, worker_id: str, start_s: float) -> bool:
+        """Return whether a report with rows of the worker has been held after `start_s`."""
         producer = self.workers.get(worker_id)
         keys = self._keys_by_producer.get(producer.probation_id, ()) if producer else ()
         items = filter(None, map(self._held.get, keys))
-        return any(
-            i.start_s > start_s and not (needs_rows and _is_empty_bundle(i.report)) for i in items
-        )
+        return any(item.start_s > start_s and _shows_rows(item.report) for item in items)
 
     def awaits_comparison(self, worker_id: str) -> bool:
         """Return whether the worker is on probation, and can be compared with another."""
@@ -268,7 +273,6 @@ class Probation:
         """Return a result that decides about the workers. One without rows is only recorded."""
         if not self.is_undecided:
             self._election, self.missing_voter_counts = None, {}
-            self._empty_checks.clear()
         self._limits.voter_shares.pop(self._context.table_index, None)
         election = self._election
         if election is None or self._voters.list_borrowing_indexes(self._indexes):
@@ -309,7 +313,7 @@ class Probation:
             decision = self._judge_report(report)
             if decision != "release" and self.is_undecided:
                 if _is_empty_bundle(report):
-                    decision = "release" if self._confirm_empty_outputs(report) else "hold"
+                    decision = self._judge_empty_outputs(report)
                 elif indexes := self._voters.list_borrowing_indexes(self._indexes):
                     if self._is_awaited(report):
                         self._voters.start_borrowing()
@@ -317,6 +321,8 @@ class Probation:
                 elif decision == "hold" or not isinstance(report, ReportFirstRows):
                     # The workers that remain after a rejection could lose their next rows too.
                     self._elect_for_report(report)
+            elif decision == "hold" and _is_empty_bundle(report) and self._lacks_check(report):
+                decision = self._judge_empty_outputs(report)
             if decision == "hold":
                 continue
             del self._held[key]
@@ -341,6 +347,7 @@ class Probation:
         if self._context.comparison_handlers:
             return []  # The coordinator may be the cause, and a restart would add to its backlog.
         reports = (item.report for item in self._held.values() if item.start_s <= start_s)
+        reports = (item for item in reports if _shows_rows(item) or not self._lacks_check(item))
         ids = {key for report in filter(self._is_awaited, reports) for key in report.producer_ids}
         return [key for key, item in self.workers.items() if item.probation_id in ids]
 
@@ -352,8 +359,15 @@ class Probation:
         if self.is_undecided:
             self._changed_ids.update(self._keys_by_producer)
             return list(self._held.items())
+        keys: Iterable[str | int]
         keys = (key for item in changed_ids for key in self._keys_by_producer.get(item, ()))
+        keys = chain(keys, self._empty_checks)
         return list({key: self._held[key] for key in keys if key in self._held}.items())
+
+    def _lacks_check(self, report: Report) -> bool:
+        """Return whether the check of each of its unmatched workers has failed."""
+        producers = map(self._producers.get, report.producer_ids - self._matched_ids)
+        return all(producer and producer.has_failed_check for producer in producers)
 
     def _is_awaited(self, report: Report) -> bool:
         """Return whether holding `report` delays a commit or a stored part."""
@@ -397,8 +411,8 @@ class Probation:
                 self.reference, self._result_s = sample, self._context.time_s
                 self._election, self.missing_voter_counts, self._is_due = None, {}, True
 
-    def _confirm_empty_outputs(self, report: ReportBundle) -> bool:
-        """Return whether most workers have found no rows either."""
+    def _judge_empty_outputs(self, report: ReportBundle) -> Literal["release", "hold", "reject"]:
+        """Release the bundle once most workers have found no rows either."""
         bundle = report.bundle
         check = self._empty_checks.get(bundle.bundle_id)
         if not (self._election or self._voters.awaits_voters(self._indexes)):
@@ -412,9 +426,11 @@ class Probation:
                     self._voters.list_holder_ids,
                 )
             check.advance(self._get_working_time)
+            if check.disputed_positions and not self.is_undecided:
+                return "reject"
             if check.disputed_positions:
                 self._start_election(Sample(list(check.disputed_positions), {}))
-        return check is not None and check.is_confirmed and self._voters.has_quorum()
+        return "release" if check and check.is_confirmed and self._voters.has_quorum() else "hold"
 
     def _elect_for_report(self, report: Report) -> None:
         """An input that has finished replaces one that has not, unless that one works as well."""
@@ -497,3 +513,7 @@ def _has_rows(report: Report) -> bool:
 
 def _is_empty_bundle(report: Report) -> TypeGuard[ReportBundle]:
     return isinstance(report, ReportBundle) and not _has_rows(report)
+
+
+def _shows_rows(report: Report) -> bool:
+    return isinstance(report, ReportFirstRows) or _has_rows(report)

@@ -24,6 +24,7 @@ class Producer:
     probation_id: int
     # The stages of the user that it has had a share of, and so may have run.
     stage_indexes: set[int]
+    has_failed_check: bool = False
 
 
 class Voters:

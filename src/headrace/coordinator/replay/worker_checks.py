@@ -78,9 +78,10 @@ class _Candidate:
     verdict_unserved_count: int = 0
     # When its sample first failed.
     failure_s: float = math.inf
-    # Set while its next trial waits for a report of its own: whether that must have rows.
-    awaits_rows: bool | None = None
-    # Such a report has shown that its stages work.
+    # Its next trial waits for rows of its own, and its latest has failed as in an outage.
+    awaits_rows: bool = False
+    may_be_outage: bool = False
+    # Such rows have shown that its stages work.
     has_worked: bool = False
 
 
@@ -384,18 +385,17 @@ class WorkerChecks:
     def _is_trial_due(self, candidate: _Candidate, unserved_count: int) -> bool:
         if candidate.verdict and unserved_count < candidate.unserved_count:
             return True  # An admitted worker can now help or arbitrate.
-        if candidate.awaits_rows is not None and self._has_worked(candidate):
-            candidate.awaits_rows, candidate.has_worked = None, True
+        if candidate.awaits_rows and self._has_worked(candidate):
+            candidate.awaits_rows, candidate.has_worked = False, True
             candidate.next_trial_s = -math.inf
         return self._context.time_s >= candidate.next_trial_s
 
     def _has_worked(self, candidate: _Candidate) -> bool:
         """If all inputs are held, no further report can come. Only an outage is then awaited."""
-        worker_id, needs_rows = candidate.spec.worker_id, bool(candidate.awaits_rows)
-        return self.probation.has_reported(
-            worker_id, candidate.failure_s, needs_rows=needs_rows
-        ) or (
-            not needs_rows
+        probation, worker_id = self.probation, candidate.spec.worker_id
+        return probation.has_reported_rows(worker_id, candidate.failure_s) or (
+            not candidate.may_be_outage
+            and probation.has_reported_rows(worker_id, -math.inf)
             and self._context.time_s >= candidate.failure_s + MIN_OUTAGE_TIMEOUT_S
             and self._membership.scan_workers((self, "held"), self.probation.holds_all_inputs)
         )
@@ -510,9 +510,12 @@ class WorkerChecks:
         if (sample.files or sample.has_matched) and not (
             is_refused or is_oversized or candidate.has_worked
         ):
-            candidate.awaits_rows = bool(failure and failure.may_be_outage)
+            candidate.awaits_rows = True
+            candidate.may_be_outage = bool(failure and failure.may_be_outage)
             candidate.next_trial_s = time_s + MIN_OUTAGE_TIMEOUT_S
-            if worker_id not in self.probation.workers:
+            if worker_id in self.probation.workers:
+                self.probation.record_failed_check(worker_id)
+            else:
                 self._finish_check(candidate, CheckResult(is_unmatched=True))
         elif is_first:
             candidate.next_trial_s = time_s
