@@ -7,9 +7,12 @@
 **Cause.** A check that had failed was repeated after the next commit or 120 s, and a second failure exempted the worker. Neither showed that the outage had ended: a commit can hold rows from before it.
 
 **Fix.** A worker whose check fails is admitted on probation, so it works and its output is held. The check is repeated every 15 s, and at once after a report of that worker's own output.
-Only a failure after such a report exempts it. After an error that may be an outage, the report must have rows. The same job now has no wrong row.
+Only a failure after such a report, which must have rows, exempts it. The same job now has no wrong row.
 
 Waiting while the stage's circuit is open was not built. A circuit opens only after several failures, and never if no admitted worker remains.
+
+An independent test of this fix found that a part without rows counted as output, and that a job never ended if the sample could not run and the remaining inputs had no rows.
+Such a worker's empty outputs are now [confirmed by others](first-commit-empty-outputs.md), as before a table's first row, and it stays on probation.
 
 **Limit.** A second outage that starts between the worker's rows and its check still exempts it. So does the first one, for a worker that was on probation and had finished rows when it began.
 The coordinator then gets the same messages as from a healthy worker whose sample can never run again, which must commit. The file's last two tests differ only in values that nobody has seen.

@@ -12,6 +12,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.replay.routes import RoutePlanner
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.jobs import HISTORY_SAVE_INTERVAL_S
+from headrace.coordinator.worker_registry import LOAN_GRACE_S
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.outcome import Bundle, pack_input_ids
@@ -839,3 +840,17 @@ def test_new_coordinator_takes_no_worker_for_alone_beside_draining_ones_that_hav
     cluster.run_workers(30)
 
     assert not cluster.table.outputs
+
+
+def test_worker_that_is_lent_to_a_job_with_one_worker_finishes_its_inputs():
+    cluster = Cluster().start_first_job("x")
+    cluster.submit_job("other", table_uri="/other")
+    cluster.connect_worker("a")
+    cluster.run_workers(3)
+
+    cluster.finish_inputs("x")
+    cluster.run_workers(3)
+
+    [message] = cluster.take_messages("a", control.LeaveRun)
+    assert (message.run_id, message.grace_s) == ("other", LOAN_GRACE_S)
+    assert "a worker of another job" in cluster.get_status().message

@@ -48,3 +48,16 @@ def test_full_queue_is_starved_while_an_open_attempt_has_a_gap():
 
     assert queue.is_starved
     assert queue.find_excess_attempts(limit_bytes=100) == {2: (0,)}
+
+
+def test_replay_opens_before_older_attempts_but_after_the_open_one():
+    queue = ReorderQueue(lambda attempt_id: attempt_id == 4)
+    first, last = (extend_path((), index, index == 1) for index in range(2))
+    queue.extend([build_segment(1, first)])
+    taken = queue.take_batch(1, 1000, set())
+    queue.extend([build_segment(key, ()) for key in (2, 3, 4)] + [build_segment(1, last)])
+
+    taken += queue.take_batch(1, 1000, set(), taken[0])
+    taken += queue.take_batch(1000, 1000, set())
+
+    assert [segment.attempt_id for segment in taken] == [1, 1, 4, 2, 3]

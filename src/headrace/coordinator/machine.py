@@ -36,7 +36,13 @@ from headrace.coordinator.scheduling.jobs import (
 )
 from headrace.coordinator.scheduling.membership import describe_unserved_stage
 from headrace.coordinator.scheduling.table_queues import build_table_queues, find_circular_wait
-from headrace.coordinator.worker_registry import OpenJob, Worker, WorkerRegistry
+from headrace.coordinator.worker_registry import (
+    LOAN_GRACE_S,
+    MOVE_GRACE_S,
+    OpenJob,
+    Worker,
+    WorkerRegistry,
+)
 from headrace.protocol.messages import requests
 from headrace.protocol.messages.control import (
     Register,
@@ -493,7 +499,7 @@ class Coordinator:
         demands = [self._describe_demand(job, specs) for job in jobs]
         self._desired_workers.set_demands(demands)
         allocation, default_id = self._compute_allocation(jobs, demands, offers)
-        allocation = self._borrow_voters(jobs, offers, allocation)
+        fair_allocation, allocation = allocation, self._borrow_voters(jobs, offers, allocation)
         served_ids = {item.job_id for item in demands if not item.max_worker_count}
         served_ids.update(allocation.values())
         if not served_ids and not self._open_jobs:
@@ -522,7 +528,10 @@ class Coordinator:
             else:
                 is_due = worker.open_job is None and job_id in opened_ids
             if is_due:
-                self._registry.assign_worker(worker, open_job, self._time_s)
+                is_loan = fair_allocation.get(worker.spec.worker_id, job_id) != job_id
+                may_wait = is_loan and open_job.run and not open_job.run.has_disagreement
+                grace_s = LOAN_GRACE_S if may_wait else MOVE_GRACE_S
+                self._registry.assign_worker(worker, open_job, self._time_s, grace_s)
 
     def _select_jobs(self, offers: list[WorkerOffer]) -> list[Job]:
         """Return the jobs that are next in all their tables, and note why each would wait."""

@@ -60,6 +60,7 @@ _LOSS_SAVE_DELAY_S = 1.0
 _REWRITING = "the workers are rewriting files of the table"
 _AUDITING = "checking the manifest for repeated ids before the first commit"
 _BORROWING = "waiting for the votes of more workers, because a file, a library or a row differs"
+_AWAITING_VOTER = "waiting for a worker of another job, to compare the first rows of a new table"
 _REPLAYING = "comparing a sample of the table with this pipeline before the first commit"
 
 
@@ -474,6 +475,14 @@ class Run:
         circuits = self._failures.list_open_circuits(time_s)
         return self._watch.may_yield_workers(self._failures.held_positions, circuits)
 
+    @property
+    def has_disagreement(self) -> bool:
+        """Whether it borrows voters because its workers differ, not because it has only one."""
+        return bool(self.agreement.missing_voter_counts) or any(
+            checks.missing_voter_counts or checks.probation.has_tie
+            for checks in self._admissions.checks.values()
+        )
+
     def count_missing_voters(self) -> dict[int, int]:
         """Return by stage index how many workers a vote must borrow. It keeps the members too."""
         if self._result or not self._has_inputs_to_run or self._watch.is_idle:
@@ -499,8 +508,10 @@ class Run:
                 status = replace(status, message=redact_and_truncate(message))
             elif self.rewrites.pending_count and not self.leases.outstanding:
                 status = replace(status, message=_REWRITING)
-            elif self.count_missing_voters():
+            elif self.count_missing_voters() and self.has_disagreement:
                 status = replace(status, message=_BORROWING)
+            elif any(self.count_missing_voters().values()):
+                status = replace(status, message=_AWAITING_VOTER)
             elif not all(table.is_audited for table in self.tables):
                 status = replace(status, message=_AUDITING)
             elif self.tables.replay_count:

@@ -118,6 +118,10 @@ class Probation:
         """Whether an election runs that something waits for. Any other may take a whole input."""
         return self._election is not None and self._election.timeout_s < math.inf
 
+    @property
+    def has_tie(self) -> bool:
+        return self._tie_start_s < math.inf
+
     def list_held_positions(self) -> BitMap:
         """Return the inputs that are finished, but whose bundles are held."""
         reports = (item.report for item in self._held.values())

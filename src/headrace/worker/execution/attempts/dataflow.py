@@ -63,7 +63,9 @@ class Dataflow:
         self.unwritten_count = 0
         # The input queue of each stage. That of the write stage has rows for the local writer.
         tree = self._tree = context.tree
-        self.reorder_queues = {index: ReorderQueue() for index in tree.list_reordered_stages()}
+        self.reorder_queues = {
+            index: ReorderQueue(self._is_replay) for index in tree.list_reordered_stages()
+        }
         self.queues = [
             self.reorder_queues.get(
                 index, SegmentQueue() if tree.is_expanded(index) else SegmentQueue(INPUT_WINDOW_S)
@@ -563,6 +565,10 @@ class Dataflow:
     def _precedes_new_parts(self, segment: Segment) -> bool:
         """The parts of started inputs run in order, and before the next ordinary input."""
         return bool(segment.path) or self._is_expedited(segment)
+
+    def _is_replay(self, attempt_id: int) -> bool:
+        attempt = self.attempts.get(attempt_id) if attempt_id in self.expedited_ids else None
+        return attempt is not None and attempt.role in REPLAY_ROLES
 
     def _is_expedited(self, segment: Segment) -> bool:
         return segment.attempt_id in self.expedited_ids

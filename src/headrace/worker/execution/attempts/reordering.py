@@ -2,7 +2,7 @@
 
 import heapq
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from headrace.batch.sequence import SegmentPath, is_last_path, is_next_path
@@ -56,8 +56,10 @@ class ReorderQueue(SegmentQueue):
     The queue is bounded instead by pausing the attempts in `find_excess_attempts` upstream.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, is_replay: Callable[[int], bool] = lambda _: False) -> None:
+        """`is_replay` takes an attempt id. A commit may await such attempts, so they open first."""
         super().__init__()
+        self._is_replay = is_replay
         self._streams: dict[int, _Stream] = {}
         self._segment_count = 0
         self._open_ids: set[int] = set()
@@ -116,7 +118,7 @@ class ReorderQueue(SegmentQueue):
             else [key for key, s in self._streams.items() if s.ready and key not in self._open_ids]
         )
         batch: list[Segment] = []
-        for attempt_id in attempt_ids:
+        for attempt_id in sorted(attempt_ids, key=self._is_replay, reverse=True):
             stream = self._streams[attempt_id]
             if batch and {batch[0].position, stream.ready[0].position} & isolated_positions:
                 break
