@@ -22,10 +22,15 @@ def assert_short_result(job, directory, input_count):
 
 
 @pytest.mark.slow
-def test_short_job_finishes_beside_a_long_one_and_behind_one_that_lacks_a_resource(cluster):
+@pytest.mark.parametrize(("is_table_new", "move_count"), [(False, 1), (True, 2)])
+def test_short_job_finishes_beside_a_long_one_and_behind_one_that_lacks_a_resource(
+    cluster, is_table_new, move_count
+):
+    directory = cluster.directory / "short"
+    if not is_table_new:
+        build_short_pipeline(directory, 1).run(memory="512MiB", cpus=1)
     cluster.add_workers(2)
     cluster.start_job()
-    directory = cluster.directory / "short"
     blocked = build_short_pipeline(cluster.directory / "blocked", 5, resources={"tpu": 1})
     blocked_job = cluster.client.submit(blocked, priority=9)
 
@@ -34,7 +39,7 @@ def test_short_job_finishes_beside_a_long_one_and_behind_one_that_lacks_a_resour
     assert "--resource tpu=1" in blocked_job.get_status().message
     cluster.wait_until(lambda: cluster.job.get_status().worker_count == 2)
     status = cluster.finish_job()
-    assert status.event_counts["worker_moved"] == 1
+    assert status.event_counts["worker_moved"] == move_count
     assert "worker_lost" not in status.event_counts
 
 
