@@ -30,7 +30,7 @@ Checking after fused stages too would also stop a program that reads the file th
 
 **Fix for Python code.** The attempt lacked two facts: whether the file was truncated, and whether anything reads it later. An audit hook has both (`executor/state_checks/reused_files.py`).
 If a row leaves for a queue with the path of a truncated file, whose sampled checksum differs from that at an earlier row, the executor leaves a marker in the run's directory. A retry of the same input does not count.
-A later stage that opens a marked file fails the job. That stops all four faulty programs above, and accepts one file per row, appending, SQLite and a file that nothing reads.
+A later stage that opens a marked file fails the job. That stops all four faulty programs above, and accepts one file per row, appending, updates in place as by SQLite, and a file that nothing reads.
 
 The engine also made a fused program wrong: in a retry it ran a generator ahead, to be able to repeat its call. It no longer holds a row that names a file which the stage has just written.
 

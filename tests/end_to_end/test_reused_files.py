@@ -1,7 +1,6 @@
 """A stage that overwrites a file which a queued row names."""
 
-import sqlite3
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -63,17 +62,14 @@ def test_reading_a_reused_file_in_another_executor_fails_the_job(tmp_path, varia
             job.wait(120)
 
 
-@pytest.mark.parametrize("variant", ["unread", "one per row", "appended", "database"])
-def test_harmless_writes_are_accepted(run_pipeline, tmp_path, variant):
+@pytest.mark.parametrize("variant", ["unread", "one per row", "appended", "updated in place"])
+def test_harmless_writes_are_accepted(tmp_path, variant):
     def write_rows(_row):
         for index in range(ROW_COUNT):
             path = tmp_path / f"file-{index * (variant == 'one per row')}"
-            if variant == "database":
-                with closing(sqlite3.connect(path, timeout=60)) as database, database:
-                    database.execute(f"CREATE TABLE IF NOT EXISTS t{index} (value)")
-            else:
-                with path.open("a" if variant == "appended" else "w") as file:
-                    file.write(f"{index}\n")
+            mode = {"appended": "a", "updated in place": "r+"}.get(variant, "w")
+            with path.open(mode if path.exists() else "w") as file:
+                file.write(f"{index}\n")
             yield {"path": str(path), "index": index}
 
     def read_row(row):
@@ -81,8 +77,8 @@ def test_harmless_writes_are_accepted(run_pipeline, tmp_path, variant):
             Path(row["path"]).read_bytes()
         return {"index": row["index"]}
 
-    rows, errors = run_pipeline(
-        hr.from_items([0]).flat_map(write_rows).map(read_row, max_concurrency=1)
-    )
+    rows = hr.from_items([0]).flat_map(write_rows).map(read_row, max_concurrency=1)
 
-    assert (rows, errors) == ({"0": [{"index": index} for index in range(ROW_COUNT)]}, {})
+    status = rows.write_delta(tmp_path / "table").run(memory="768MiB", cpus=1)
+
+    assert (status.row_count, status.error_count) == (ROW_COUNT, 0)

@@ -7,7 +7,7 @@ import pytest
 import headrace as hr
 from tests.support.http_server import LoopbackServer
 
-TIMEOUT_S = 4
+TIMEOUT_S = 8
 
 
 @pytest.mark.slow

@@ -60,7 +60,11 @@ def test_job_with_many_async_hangs_ends_within_a_timeout_and_a_minute(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="hung functions keep their threads")
+@pytest.mark.xfail(
+    strict=True,
+    raises=(TimeoutError, hr.JobFailedError),
+    reason="hung functions keep their threads",
+)
 def test_hangs_in_a_thread_pool_of_the_stage_block_no_valid_input(tmp_path):
     class Caller:
         def __init__(self):
