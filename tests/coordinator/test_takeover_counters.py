@@ -1,15 +1,19 @@
 """The counters of a job continue under a successor."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
-from headrace.coordinator import commands
+from headrace.coordinator import commands, events
+from headrace.coordinator.machine import RETURN_TIMEOUT_S
 from headrace.coordinator.scheduling.jobs import HISTORY_SAVE_INTERVAL_S
 from headrace.dashboard.metrics import render_metrics
 from headrace.protocol.codec import decode_message, encode_message
+from headrace.protocol.messages import control
 from headrace.protocol.messages.reports import StageCounters, StageReport
 from headrace.protocol.messages.status import JobHistory
-from tests.support.coordinator_harness import STAGES, CoordinatorHarness
+from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness
 
 
 class SavingCluster(CoordinatorHarness):
@@ -64,6 +68,34 @@ def test_successor_shows_the_saved_counts_and_exports_none_until_the_table_is_op
             assert f"_{name}_total{{" not in metrics
 
 
+@pytest.mark.parametrize(("worker_ids", "expected_count"), [("a", 310), ("ab", 320)])
+def test_stage_counters_keep_each_worker_once_across_a_takeover(
+    cluster, worker_ids, expected_count
+):
+    cluster.restart_coordinator()
+    cluster.advance_time(0.1)
+    assert cluster.get_row_count() == 300
+
+    for worker_id, row_count in zip(worker_ids, (100, 200), strict=False):
+        cluster.connect_worker(worker_id, RUN_ID)
+        cluster.report_rows(worker_id, row_count)
+        cluster.report_rows(worker_id, row_count + 10)
+
+    assert cluster.get_row_count() == expected_count
+
+
+@pytest.mark.parametrize("cause", ["is_fenced_by_same_job", "is_table_busy"])
+def test_job_that_opens_its_table_again_keeps_its_latest_counts_but_no_eta(cluster, cause):
+    cluster.report_bundle("a", cluster.request_lease("a", 2))
+    cluster.report_rows("a", 110)
+    cluster.paused_types |= {commands.OpenRun, commands.AdmitJob}
+
+    cluster.send_event(partial(events.OperationFailed, **{cause: True}), RUN_ID, "fenced")
+
+    status = cluster.get_status()
+    assert (status.committed_count, cluster.get_row_count(), status.eta_s) == (7, 310, None)
+
+
 @pytest.mark.xfail(reason="they are saved every 5 s", strict=True, raises=AssertionError)
 def test_counters_of_the_last_seconds_outlast_a_crash(cluster):
     for row_count in range(110, 140, 10):
@@ -82,3 +114,20 @@ def test_job_without_progress_is_not_saved_again(cluster):
     cluster.advance_time(4 * HISTORY_SAVE_INTERVAL_S)
 
     assert cluster.save_count == save_count
+
+
+def test_worker_that_drains_shortly_before_a_takeover_is_not_lost(cluster):
+    cluster.connect_worker("c")
+    cluster.advance_time(0.5, step_s=0.5)
+    cluster.send_message("b", control.AnnounceDrain(RUN_ID))
+    cluster.send_message("b", control.ReportDrained(RUN_ID))
+    cluster.disconnect_worker("b")
+    cluster.advance_time(1.5, step_s=0.5)
+
+    cluster.restart_coordinator()
+    for worker_id in "ac":
+        cluster.connect_worker(worker_id, RUN_ID)
+    cluster.advance_time(RETURN_TIMEOUT_S + 1, step_s=1)
+
+    counts = cluster.get_status().event_counts
+    assert (counts.get("worker_drained"), counts.get("worker_lost")) == (1, None)

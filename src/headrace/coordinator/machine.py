@@ -434,8 +434,7 @@ class Coordinator:
         self._registry.expect_reconnections(open_job.workers, self._time_s + RETURN_TIMEOUT_S)
         self._outbox.add_command(CloseRun(job.job_id))
         job.is_recovered, job.recovery_end_s = True, self._time_s + RECOVERY_DELAY_S
-        if is_table_busy and job.fill_status:
-            job.status = replace(job.fill_status(job.status, self._time_s), worker_count=0)
+        job.keep_progress(self._time_s)
         job.fill_status, job.epochs = None, {}
         if is_table_busy:
             job.set_state("queued")

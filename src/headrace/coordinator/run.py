@@ -54,7 +54,7 @@ RECOVERY_DELAY_S = 1.5
 RECOVERY_EXTENSION_PER_WORKER_S = 0.002
 # The limit of that wait. It grows by more than each worker's handshake and registration take.
 MAX_RECOVERY_S, MAX_RECOVERY_PER_WORKER_S = 8.0, 0.01
-# A successor continues the saved counts of losses.
+# A successor continues the saved counts of losses, and takes an unsaved departure for one.
 _LOSS_SAVE_DELAY_S = 1.0
 
 _REWRITING = "the workers are rewriting files of the table"
@@ -86,6 +86,9 @@ class Run:
         self._previous_worker_count = len(job.history.list_active_workers()) * job.is_recovered
         progresses = [TableProgress(spec, snapshot) for snapshot in snapshots]
         self._progress = JobProgress(spec, snapshots, progresses, time_s)
+        self._progress.statistics.inherit_totals(
+            job.status.stages, time_s, self._progress.outcome_count
+        )
         self._membership = Membership(spec.stages)
         self._pending = PendingTables(progress.remaining for progress in progresses)
         groups = [group.positions for item in snapshots for group in item.replacement_groups]
@@ -280,10 +283,10 @@ class Run:
         if worker_id in self._membership.workers:
             self._failures.record_lost_worker(worker_id, time_s, is_silent=is_silent)
             self._pairing.loss_rate.record_loss()
-            job = self._job
-            job.next_history_save_s = min(job.next_history_save_s, time_s + _LOSS_SAVE_DELAY_S)
         elif not is_silent and not self.leases.get_positions(worker_id):
             self._limits.release_shares(worker_id)
+        job = self._job
+        job.next_history_save_s = min(job.next_history_save_s, time_s + _LOSS_SAVE_DELAY_S)
         self._evict_worker(worker_id, time_s)
 
     def handle_message(

@@ -47,6 +47,8 @@ class RunStatistics:
         # By worker: the `counters_id` and the counters of its last heartbeat.
         self._departed: dict[str, tuple[int, list[StageCounters]]] = {}
         self._departed_totals = [StageCounters() for _ in stages]
+        # The part of an earlier run's totals that no worker has reported again.
+        self._inherited_totals = [StageCounters() for _ in stages]
         reports = [StageReport(StageCounters()) for _ in stages]
         self._first_sample = _Sample(job_start_s, 0, reports, {})
         self._backlog_end_s = run_start_s + (BACKLOG_COMMIT_S if run_start_s > job_start_s else 0)
@@ -56,10 +58,21 @@ class RunStatistics:
     def _sample_interval_s(self) -> float:
         return max(MIN_SAMPLE_INTERVAL_S, SAMPLE_INTERVAL_PER_WORKER_S * len(self.heartbeats))
 
+    def inherit_totals(self, stages: list[StageStatus], time_s: float, outcome_count: int) -> None:
+        """Start from the counters of an earlier run, whose workers may have left."""
+        if len(stages) == len(self._stages):
+            self._inherited_totals = [stage.counters for stage in stages]
+            self.take_sample(time_s, outcome_count)
+
     def record_heartbeat(self, spec: WorkerSpec, heartbeat: Heartbeat) -> None:
         if len(heartbeat.stages) != len(self._stages):
             return
         previous = self.heartbeats.get(spec.worker_id)
+        if previous is None and spec.worker_id not in self._departed:
+            self._inherited_totals = [
+                StageCounters(*(max(value, 0) for value in astuple(total - report.counters)))
+                for total, report in zip(self._inherited_totals, heartbeat.stages, strict=True)
+            ]
         if previous and previous.counters_id != heartbeat.counters_id:
             self.remove_worker(spec.worker_id)
         counters_id, counters = self._departed.pop(spec.worker_id, (None, []))
@@ -84,7 +97,8 @@ class RunStatistics:
         totals = []
         for index, departed in enumerate(self._departed_totals):
             reports = [heartbeat.stages[index] for heartbeat in self.heartbeats.values()]
-            counters = _sum_counters([departed, *(report.counters for report in reports)])
+            earlier = departed + self._inherited_totals[index]
+            counters = _sum_counters([earlier, *(report.counters for report in reports)])
             # A sum of floats in another order can be lower, which Prometheus takes for a reset.
             previous = self._samples[-1].stages[index].counters
             totals.append(
