@@ -20,6 +20,6 @@ It affected 14 of 32 cuts of open GOPs, in each of MP4, Matroska and MPEG-TS. Re
 
 **Fix.** The unit type (RASL) identifies it too. Only that packet is excused, so other lost pictures are still reported.
 
-**Still open.** In 6 of the 32 cuts the trailing pictures lack their references too, and FFmpeg loses up to a GOP. The log is that of a damaged keyframe header. Accepting it would let such damage commit short, so these files keep their entry.
+**Open at first.** In 6 of the 32 cuts the trailing pictures lack their references too, and FFmpeg loses up to a GOP. The log is that of a damaged keyframe header. Accepting it would let such damage commit short, so these files kept their entry until [the decoder was drained at such a keyframe](hevc-stale-references.md).
 
 **Test.** `test_leading_pictures_with_a_moved_timestamp_may_lack_references` in `tests/media/test_output_order.py`.

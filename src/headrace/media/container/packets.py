@@ -28,6 +28,7 @@ from headrace.media.validation.declared_size import (
     is_flac_excerpt,
     list_matroska_ends,
 )
+from headrace.media.validation.last_packet import UNFRAMED_FORMATS, find_partial_packet
 from headrace.media.validation.later_recordings import (
     has_equal_live_recordings,
     has_later_recording,
@@ -79,6 +80,7 @@ class StreamDecoder:
         self._stream = source.stream
         self._damage = damage
         self._is_video = source.stream.type == "video"
+        self._is_hevc = source.stream.cctx.name == "hevc"
         # An editor cuts the audio of an AVI file within a frame.
         is_audio_in_avi = source.format_name == "avi" and not self._is_video
         self._may_stop_anywhere = is_audio_in_avi or not source.has_declared_size
@@ -98,6 +100,8 @@ class StreamDecoder:
         self._all_keyframe_pts: set[int | None] = {None}
         # The PTS of each packet whose picture is incomplete, although its frame has no flag.
         self._partial_pts: set[int | None] = set()
+        # The last packet, if it is known to be incomplete. The decoder does not get it.
+        self._partial_packet: av.Packet[Any] | None = None
         # What `_load_index` has read of an MP4 file's index.
         self._keyframe_offsets: set[int] = set()
         self._entry_count, self._last_indexed_offset = 0, -1
@@ -130,7 +134,7 @@ class StreamDecoder:
         The last item is None if only a decoder can tell damage from a cut.
         """
         self._is_starting = False
-        packets = filter(None, self._demux_packets())
+        packets = filter(None, self._demux_packets(tests_last_packet=self._is_hevc))
         for packet in packets:
             if packet.is_corrupt or self._suspected_cause:
                 if cause := self._suspected_cause:
@@ -142,7 +146,8 @@ class StreamDecoder:
                         self._damage.report_damage(cause)
                 yield None
                 return
-            yield packet
+            if packet is not self._partial_packet:
+                yield packet
         self._check_length(audio_duration_s=0)
 
     def decode_range(self, packets: Iterable["av.Packet[Any]"], start: int) -> Iterator[Any]:
@@ -186,7 +191,10 @@ class StreamDecoder:
         self._entry_count = len(entries)
 
     def _decode_packets(self) -> Iterator[Any]:
-        return self._decode_in_order(self._demux_packets())
+        # The HEVC decoder accepts a partial picture. That of MPEG-2 loses the previous one with it.
+        loses_frame = self._stream.cctx.name in MPEG2_CODECS and not self._damage.is_tolerated
+        packets = self._demux_packets(tests_last_packet=self._is_hevc or loses_frame)
+        return self._decode_in_order(packets)
 
     def _decode_in_order(self, packets: Iterable["av.Packet[Any] | None"]) -> Iterator[Any]:
         for packet in packets:
@@ -206,9 +214,11 @@ class StreamDecoder:
                     )
                 yield frame
 
-    def _demux_packets(self) -> Iterator["av.Packet[Any] | None"]:
+    def _demux_packets(self, *, tests_last_packet: bool) -> Iterator["av.Packet[Any] | None"]:
         """Yield the packets, and then None."""
         packets = self._start_demuxer()
+        if tests_last_packet and self._source.format_name in UNFRAMED_FORMATS:
+            packets = find_partial_packet(self._source, packets, self._record_partial_packet)
         gap_index, is_in_cut_unit = None, False
         while True:
             with av.logging.Capture() as log_records:
@@ -236,6 +246,9 @@ class StreamDecoder:
         self._check_log(self._source.open_log)
         return demux_stream(self._source, self._suspect_damage, self._clock.cuts.record_restart)
 
+    def _record_partial_packet(self, packet: "av.Packet[Any]") -> None:
+        self._partial_packet = packet
+
     def _count_packet(self, packet: "av.Packet[Any]") -> None:
         self._gaps.add_packet(packet)
         self._packet_count += 1
@@ -255,8 +268,10 @@ class StreamDecoder:
                 frames, _ = self._call_decoder(packet)
             yield from self._check_frames(None, frames, None, [])
             return
-        if packet is not None:
-            self._output_order.add_packet(packet)
+        if packet is not None and not self._output_order.add_packet(packet):
+            # Otherwise the decoder takes pictures from before the join for references.
+            yield from self._drain_decoder()
+            self._pictures.restart_hevc_stream()
         if packet is not None and self._is_video and self.is_marked_keyframe(packet):
             self._all_keyframe_pts.add(packet.pts)
         if packet is not None and packet.is_keyframe and self._is_video:
@@ -287,6 +302,8 @@ class StreamDecoder:
 
     def _call_decoder(self, packet: "av.Packet[Any] | None") -> tuple[list[Any], str | None]:
         """Return the frames and the decoder's error."""
+        if packet is not None and packet is self._partial_packet:
+            return [], "the packet is incomplete"
         try:
             return self._stream.decode(packet), None
         except av.FFmpegError as error:
@@ -328,7 +345,7 @@ class StreamDecoder:
 
     def _leaves_partial_picture(self, packet: "av.Packet[Any]", *, is_rejected: bool) -> bool:
         """Return whether the decoder may output a part of `packet` without an error flag."""
-        if not self._is_video or self._is_starting:
+        if not self._is_video or self._is_starting or packet is self._partial_packet:
             return False
         if self._source.format_name in _FRAMED_FORMATS and packet.is_corrupt:
             return True

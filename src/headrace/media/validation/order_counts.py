@@ -10,7 +10,7 @@ from headrace.media.validation.bitstream import H264_IDR_SLICE, BitReader, Packe
 ORDER_COUNT_CODECS = ("h264", "hevc")
 
 _H264_HIGH_PROFILES = (44, 83, 86, 100, 110, 118, 122, 128, 134, 135, 138, 139, 244)
-_HEVC_NON_KEY_SLICES, _HEVC_IDR_SLICES, _HEVC_CRA_SLICE = range(10), (19, 20), 21
+_HEVC_NON_KEY_SLICES, _HEVC_IDR_SLICES, HEVC_CRA_SLICE = range(10), (19, 20), 21
 _HEVC_PROFILE_BITS, _HEVC_LEVEL_BITS = 88, 8
 _CHROMA_444 = 3
 
@@ -36,6 +36,12 @@ class OrderCount(NamedTuple):
         error = self.value - previous.value - self.step * frame_count
         return not self.is_open or error % (1 << self.bit_count) == 0
 
+    def unwrap_value(self, previous_value: int) -> int:
+        """Return the count with these low bits that is nearest to `previous_value`."""
+        modulus = 1 << self.bit_count
+        difference = ((self.value or 0) - previous_value) % modulus
+        return previous_value + difference - modulus * (difference > modulus // 2)
+
     def is_before(self, other: "OrderCount") -> bool:
         """Return whether the picture is known to be shown before `other`, of the same GOP."""
         if self.value is None or other.value is None:
@@ -59,7 +65,7 @@ def parse_order_count(codec_name: str, headers: PacketHeaders, sets: PacketHeade
     try:
         if is_h264:
             return _parse_h264_count(headers.slice_head, sets.sequence_parameters[-1], is_open)
-        if headers.slice_type in (*_HEVC_NON_KEY_SLICES, _HEVC_CRA_SLICE):
+        if headers.slice_type in (*_HEVC_NON_KEY_SLICES, HEVC_CRA_SLICE):
             return _parse_hevc_count(headers, sets)
     except LookupError:
         return OrderCount(is_open)
@@ -131,7 +137,7 @@ def _parse_hevc_count(headers: PacketHeaders, sets: PacketHeaders) -> OrderCount
     bits.skip_numbers(4 * bits.read_bits(1) + 2)
     order_bits = bits.read_number() + 4
     header = BitReader(headers.slice_head[2:])
-    header.read_bits(2 if headers.slice_type == _HEVC_CRA_SLICE else 1)
+    header.read_bits(2 if headers.slice_type == HEVC_CRA_SLICE else 1)
     picture_set = BitReader(sets.picture_parameters[header.read_number()][2:])
     picture_set.skip_numbers(2)
     has_output_flag = picture_set.read_bits(2) & 1

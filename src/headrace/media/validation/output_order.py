@@ -1,14 +1,19 @@
 """Pictures that are reordered further than their parameters or their timestamps declare."""
 
+from collections import deque
 from typing import Any, NamedTuple
 
 import av
 
+from headrace.media.container.cuts import MAX_REORDER_DEPTH
 from headrace.media.validation.bitstream import H264_NON_IDR_SLICE, PacketHeaders
-from headrace.media.validation.order_counts import OrderCount
+from headrace.media.validation.order_counts import HEVC_CRA_SLICE, OrderCount
 from headrace.media.validation.parameter_sets import ParameterTracker
 
 _H264_REFERENCE_MASK = 0x60
+# The counts of later pictures continue from these unit types, in the lowest temporal layer.
+_HEVC_ANCHOR_TYPES = (1, 3, 5, *range(16, 22))
+_HEVC_LAYER_MASK, _HEVC_LOWEST_LAYER = 7, 1
 
 
 class _Picture(NamedTuple):
@@ -31,15 +36,42 @@ class OutputOrderTracker:
         # By PTS, the number of packets without a frame, and their picture unless it is ambiguous.
         self._pending_pictures: dict[int, tuple[int, _Picture | None]] = {}
         self._last_picture: _Picture | None = None
+        # The last pictures since the last keyframe, among which is the one that is shown last.
+        self._recent_headers = deque[PacketHeaders](maxlen=4 * MAX_REORDER_DEPTH)
 
-    def add_packet(self, packet: "av.Packet[Any]") -> None:
-        """Record `packet`, before it is decoded."""
-        if not self._is_enabled or (pts := packet.pts) is None:
-            return
-        self._gop_index += packet.is_keyframe
-        picture = _Picture(pts, self._gop_index, self._parameters.inspect_packet(packet))
-        pending_count, _ = self._pending_pictures.get(pts, (0, None))
-        self._pending_pictures[pts] = pending_count + 1, None if pending_count else picture
+    def add_packet(self, packet: "av.Packet[Any]") -> bool:
+        """Record `packet` before it is decoded. Return False for an open keyframe after a join."""
+        if not self._is_enabled:
+            return True
+        headers = self._parameters.inspect_packet(packet)
+        is_continuous = headers.slice_type != HEVC_CRA_SLICE or self._is_shown_last(headers)
+        if packet.is_keyframe:
+            self._gop_index += 1
+            self._recent_headers.clear()
+        self._recent_headers.append(headers)
+        if (pts := packet.pts) is not None:
+            picture = _Picture(pts, self._gop_index, headers)
+            pending_count, _ = self._pending_pictures.get(pts, (0, None))
+            self._pending_pictures[pts] = pending_count + 1, None if pending_count else picture
+        return is_continuous
+
+    def _is_shown_last(self, keyframe: PacketHeaders) -> bool:
+        """In one stream, `keyframe` has a higher count than all pictures before (H.265, 8.3.1)."""
+        if not self._parameters.has_independent_keyframes:
+            return True
+        values: list[int] = []
+        anchor_value = None
+        for headers in (*self._recent_headers, keyframe):
+            count = self._parameters.parse_order_count(headers)
+            if count is None or count.value is None:
+                return True
+            value = count.value if anchor_value is None else count.unwrap_value(anchor_value)
+            layer = int.from_bytes(headers.slice_head[1:2]) & _HEVC_LAYER_MASK
+            if headers.slice_type in _HEVC_ANCHOR_TYPES and layer == _HEVC_LOWEST_LAYER:
+                anchor_value = value
+            if anchor_value is not None:
+                values.append(value)
+        return all(value < values[-1] for value in values[:-1])
 
     def check_frame(self, frame: Any) -> bool:
         """Record the decoder's next `frame`, and return False if it belongs before the last one."""

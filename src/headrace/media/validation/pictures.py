@@ -117,6 +117,10 @@ class PictureTracker:
         if keyframe_pts is not None and (packet.pts >= keyframe_pts or has_references):
             self._pending_pts.add(packet.pts)
 
+    def restart_hevc_stream(self) -> None:
+        """Record that the decoder is flushed, so it skips the next keyframe's leading pictures."""
+        self.is_at_hevc_start, self._keyframe_count = True, 0
+
     def _is_mpeg_b_picture(self, packet: "av.Packet[Any]") -> bool:
         if self._mpeg4_counter:
             return _find_mpeg4_type(packet) == _MPEG4_B_TYPE

@@ -66,3 +66,10 @@ def _find_error(
         except av.FFmpegError as error:
             return "".join([str(error), *(text for _, _, text in log_records)])
     return None
+
+
+def build_packet(data: bytes) -> "av.Packet[Any]":
+    """Unlike a packet that wraps `data`, the result has the padding that decoders may read."""
+    packet: av.Packet[Any] = av.Packet(len(data))
+    packet.update(data)
+    return packet

@@ -16,6 +16,7 @@ from headrace.media.validation.bitstream import MPEG_CODECS, PACKET_HEAD_BYTES, 
 from headrace.media.validation.order_counts import OrderCount
 from headrace.media.validation.output_order import is_h264_reordered
 from headrace.media.validation.parameter_sets import ParameterTracker
+from headrace.media.validation.trailers import build_packet
 from headrace.media.video.plan import DecodingPlan, PlanMismatchError
 from headrace.storage.reader import iterate_ranges
 from headrace.units import MIB
@@ -135,9 +136,7 @@ def _inspect_ranges(
 def _build_packet(plan: DecodingPlan, index: int, data: bytes) -> "av.Packet[Any]":
     if not plan.table.matches_packet(index, data):
         raise PlanMismatchError("a packet is not the bytes at its offset")
-    # Unlike a packet that wraps `data`, this one has the padding that decoders may read.
-    packet: av.Packet[Any] = av.Packet(len(data))
-    packet.update(data)
+    packet = build_packet(data)
     packet.pts, packet.is_keyframe = int(plan.table.pts[index]), bool(plan.table.is_keyframe[index])
     return packet
 
