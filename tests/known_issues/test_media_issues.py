@@ -15,7 +15,6 @@ from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
 from tests.media.test_damaged_files import overwrite_near_packet
 from tests.media.test_image_structure import decode_image, encode_image
-from tests.media.test_incomplete_files import decode_rows, truncate_recording
 from tests.media.test_output_order import encode_hevc, list_frames
 from tests.media.test_read_amplification import encode_with_audio
 from tests.media.test_removed_ranges import remove_ranges
@@ -192,29 +191,18 @@ def test_duration_of_concatenated_recordings_is_their_sum_or_null(container_form
     assert duration_s in (None, pytest.approx(6, abs=0.2))
 
 
-@pytest.mark.xfail(reason="the packet has no length", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("container_format", ["mpegts", "hevc"])
-def test_truncated_hevc_recording_gives_no_partial_frame(container_format):
-    expected_frames, recordings = truncate_recording("libx265", container_format=container_format)
+@pytest.mark.xfail(reason="FFmpeg reports no missing slice", strict=False)
+def test_hevc_recording_that_stops_between_two_slices_gives_no_partial_frame():
+    attributes = {"options": {"x265-params": "log-level=none:pools=1:slices=2:ctu=16"}}
+    pictures = build_noise(6, 144, 256)
+    data = encode_video(
+        pictures, container_format="hevc", codec="libx265", codec_attributes=attributes
+    )
+    expected_frames = {frame.tobytes() for frame in list_frames(data).values()}
 
-    for data in recordings:
-        for row in decode_rows(VideoDecoder(), data):
-            assert any(np.array_equal(row["frame"], frame) for frame in expected_frames)
+    frames = list_frames(data[: data.rindex(b"\0\0\1")])
 
-
-@pytest.mark.xfail(reason="the decoder loses it", strict=True, raises=AssertionError)
-def test_truncated_mpeg2_recording_keeps_its_last_complete_frame():
-    _, recordings = truncate_recording("mpeg2video", container_format="mpeg2video")
-
-    assert len(decode_rows(VideoDecoder(), recordings[0])) == 4
-
-
-@pytest.mark.xfail(reason="it looks like a damaged keyframe", strict=True, raises=MediaError)
-def test_hevc_gop_that_ffmpeg_loses_after_a_removed_range_is_no_error():
-    # The picture order count advances by over half of its range, so it seems to step back.
-    data = remove_ranges(encode_hevc("bframes=3:scenecut=0", 260), "mp4", [(1.3, 8.1)])
-
-    assert decode_rows(VideoDecoder(), data)
+    assert all(frame.tobytes() in expected_frames for frame in frames.values())
 
 
 @pytest.mark.xfail(reason="each open visits all fragments", strict=True, raises=AssertionError)
@@ -231,11 +219,11 @@ def test_fragmented_mp4_without_a_copy_is_read_at_most_twice(decoder):
     assert sum(stored.read_sizes) < 2.1 * stored.size_bytes
 
 
-@pytest.mark.xfail(reason="FFmpeg reports no error", strict=True, raises=AssertionError)
-def test_hevc_has_only_frames_of_its_source_after_a_removed_range():
-    original = encode_hevc("bframes=3:scenecut=0", 400)
+@pytest.mark.xfail(reason="the headers equal an uncut file's", strict=True, raises=AssertionError)
+def test_hevc_has_only_frames_of_its_source_after_256_removed_frames():
+    original = encode_hevc("bframes=3:scenecut=0:keyint=16", 400)
     expected_frames = {frame.tobytes() for frame in list_frames(original).values()}
 
     with contextlib.suppress(MediaError):
-        frames = list_frames(remove_ranges(original, "mp4", [(3.56, 13.96)]))
+        frames = list_frames(remove_ranges(original, "mp4", [(3.6, 14.2)]))
         assert all(frame.tobytes() in expected_frames for frame in frames.values())
