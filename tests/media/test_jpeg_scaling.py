@@ -157,3 +157,22 @@ def test_changed_header_without_metadata_has_the_outcome_that_pillow_gives(
 
     monkeypatch.setattr(JpegFile, "read_plain_header", lambda _: None)
     assert outcomes == [get_outcome(*case) for case in cases]
+
+
+@pytest.mark.parametrize("mode", ["RGB", "L"])
+@pytest.mark.parametrize("crop", [None, "center"])
+def test_large_reduction_equals_pillow_without_a_copy_of_the_picture(mode, crop, monkeypatch):
+    data, strip_sizes, from_array = encode_jpeg(draw_photo(701, 903), mode), [], Image.fromarray
+    image = Image.open(io.BytesIO(data))
+    box = (101, 0, 802, 701) if crop else None
+    expected = np.asarray(image.resize((17, 17), Image.Resampling.BILINEAR, box).convert("RGB"))
+
+    def record_strip(pixels):
+        strip_sizes.append(pixels.nbytes)
+        return from_array(pixels)
+
+    monkeypatch.setattr("headrace.media.image.pillow._STRIP_BYTES", 20_000, raising=False)
+    monkeypatch.setattr(Image, "fromarray", record_strip)
+
+    assert measure_difference(decode_image(data, (17, 17), crop=crop), expected) == 0
+    assert max(strip_sizes) <= 20_000

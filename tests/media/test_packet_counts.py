@@ -124,3 +124,39 @@ def test_edit_list_hides_exactly_the_frames_before_it(codec):
     rows = check_selections(copy_packets(data, "mp4", select_packets), 94)
 
     assert [row[2] for row in rows] == [row[2] for row in decode_rows(data)[6:]]
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska"])
+def test_gop_whose_timestamps_are_in_decoding_order_gives_the_rows_of_a_full_decode(
+    container_format,
+):
+    def select_packets(packets):
+        # As `mkvmerge --default-duration` does to the last GOP.
+        gop = packets[50:]
+        for packet, pts in zip(gop, sorted(item.pts for item in gop), strict=True):
+            packet.pts = pts
+        return packets
+
+    attributes = {"options": {"x264-params": "keyint=25:scenecut=0:bframes=3:b-adapt=0"}}
+    data = encode_video(build_noise(75), codec_attributes=attributes)
+    data = copy_packets(data, container_format, select_packets)
+    all_rows = set(decode_rows(data))
+
+    for frame_count in range(3, 12):
+        assert set(decode_rows(data, frame_count=frame_count)) <= all_rows
+
+
+@pytest.mark.parametrize(
+    ("codec", "pixel_format", "keyframe_count"),
+    [("cfhd", "yuv422p10le", 20), ("qtrle", "rgb24", 2)],
+)
+def test_container_marks_the_keyframes_if_the_decoder_does_not(codec, pixel_format, keyframe_count):
+    data = encode_video(
+        build_noise(20),
+        container_format="mov",
+        codec=codec,
+        pixel_format=pixel_format,
+        codec_attributes={"gop_size": 10},
+    )
+
+    assert decode_rows(data, keyframes_only=True) == decode_rows(data)[:: 20 // keyframe_count]

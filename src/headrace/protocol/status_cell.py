@@ -6,7 +6,7 @@ which input and stage caused it.
 """
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 from typing import NamedTuple
 
@@ -68,6 +68,11 @@ class StatusCell:
         """Record the start of a call or a generator step. This restarts the timeout."""
         self._step += 1 << _ACTIVITY_BITS
         self._words[0] = self._step | activity
+
+    def restart_step(self, activities: Container[int]) -> None:
+        """Restart the timeout if the current activity is one of `activities`."""
+        if (activity := self._words[0] % (1 << _ACTIVITY_BITS)) in activities:
+            self.begin_step(activity)
 
     def record_return(self, stage_offset: int = 0) -> None:
         """Record that a call has returned, or a generator has yielded, without an error."""

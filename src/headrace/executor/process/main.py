@@ -19,6 +19,7 @@ from headrace.executor.process.allocator import postpone_full_collections, retai
 from headrace.executor.process.child_processes import share_stages
 from headrace.executor.process.code_references import observe_references
 from headrace.executor.process.context import ExecutorContext, sanitize_text
+from headrace.executor.process.decoder_steps import observe_decoders
 from headrace.executor.process.forks import exit_if_forked, observe_forks
 from headrace.executor.process.logs import capture_output
 from headrace.executor.process.observation import (
@@ -68,6 +69,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     if runs_user_code := context.config.stages[0].kind not in ("fetch", "write"):
         context.network.install_audit_hook()
         outage_waits.observe_stages(context.status.set_awaits_store)
+        observe_decoders(context.status, context.config.stages)
     if context.config.reports_imports:
         context.imports = ImportObserver(context.config.module_directory)
         exempt_imports()

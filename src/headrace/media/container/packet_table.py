@@ -145,9 +145,9 @@ def scan_packets(
     parameters = ParameterTracker(source.stream.cctx)
     late_count, has_exact_ranges = 0, source.format_name in _PACKET_HEADER_BYTES
     header_bytes = _PACKET_HEADER_BYTES.get(source.format_name, 0)
-    may_hide_reordering, previous_headers = source.stream.cctx.name == "h264", None
+    is_h264, previous_pts, previous_headers = source.stream.cctx.name == "h264", 0, None
     # In other formats, a full decode reports a dropped picture as damage.
-    may_drop_pictures = may_hide_reordering and source.has_discontinuities
+    may_drop_pictures = is_h264 and source.has_discontinuities
     count_order = CountOrderTracker(parameters)
     try:
         for index, packet in enumerate(reader.scan_packets()):
@@ -162,16 +162,16 @@ def scan_packets(
                 packet.pts, packet.is_keyframe, headers
             ):
                 return None
-            may_hide_reordering &= packet.pts > latest_pts
             has_restarted |= packet.is_keyframe and packet.pts <= latest_pts
             latest_pts = max(latest_pts, packet.pts)
             if (
-                may_hide_reordering
+                is_h264
                 and previous_headers
+                and packet.pts > previous_pts
                 and is_h264_reordered(parameters, previous_headers, headers)
             ):
                 return None
-            previous_headers = headers
+            previous_pts, previous_headers = packet.pts, headers
             # After a join just beyond the segment, the decoder may return later frames first.
             is_counted = packet.is_keyframe and late_count <= MAX_REORDER_DEPTH
             if is_counted and (order_count := parameters.parse_order_count(headers)):

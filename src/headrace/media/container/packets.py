@@ -98,6 +98,7 @@ class StreamDecoder:
         self._follows_join = False
         self._keyframe_pts: int | None = None
         self._all_keyframe_pts: set[int | None] = {None}
+        self._has_picture_types = False
         # The PTS of each packet whose picture is incomplete, although its frame has no flag.
         self._partial_pts: set[int | None] = set()
         # The last packet, if it is known to be incomplete. The decoder does not get it.
@@ -167,6 +168,8 @@ class StreamDecoder:
 
     def is_keyframe(self, frame: Any) -> bool:
         """Return whether both the container and the codec mark `frame` as a keyframe."""
+        if not self._has_picture_types:  # Some decoders, such as CineForm's, mark no frame.
+            return frame.pts is not None and frame.pts in self._all_keyframe_pts
         return bool(frame.key_frame) and frame.pts in self._all_keyframe_pts
 
     def is_marked_keyframe(self, packet: "av.Packet[Any]") -> bool:
@@ -200,6 +203,8 @@ class StreamDecoder:
         for packet in packets:
             for frame in self._decode_packet(packet):
                 self._pictures.add_frame(frame)
+                if self._is_video and not self._has_picture_types:
+                    self._has_picture_types = bool(frame.key_frame or frame.pict_type)
                 if (
                     frame.pts is None
                     and (track := self._source.edited_track)

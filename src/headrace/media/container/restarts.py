@@ -13,7 +13,7 @@ import av
 # As in the ffmpeg command, a smaller step back is jitter, and a larger jump of all streams is a
 # restart of the clock.
 MAX_JITTER_S = 0.1
-_MAX_GAP_S = 10.0
+MAX_GAP_S = 10.0
 _MAX_INTERLEAVING_S = 1.0
 MAX_LOOKAHEAD_PACKETS = 256
 # A restart up to this size may be jitter too, so later gaps reverse it.
@@ -129,7 +129,7 @@ def remove_restarts(
                 if not early_dts < dts < early_pts:
                     early_packets.remove(item)
         if dts is not None and pts is not None:
-            is_early = (pts - dts) * float(packet.time_base) > _MAX_GAP_S / 2
+            is_early = (pts - dts) * float(packet.time_base) > MAX_GAP_S / 2
             if not starts_early.setdefault(packet.stream_index, is_early) and is_early:
                 early_packets.append((packet, dts, pts))
         held_packets.append(packet)
@@ -157,14 +157,14 @@ def _pair_with_offsets(
                 packet.dts = packet.pts
             declared_s = packet.dts * tick_s
             file_end_s = declared_s if file_end_s is None else file_end_s
-            if declared_s + timeline.offset_s > file_end_s + _MAX_GAP_S or (
+            if declared_s + timeline.offset_s > file_end_s + MAX_GAP_S or (
                 timeline.is_step_back(declared_s) and not timeline.cancel_gap(declared_s)
             ):
                 offset_s = max(timeline.end_s, file_end_s - _MAX_INTERLEAVING_S) - declared_s
                 is_first = timeline.restart_count == leader.restart_count
                 if timeline.may_be_jitter(declared_s):
                     offset_s = timeline.end_s - declared_s
-                elif is_first or abs(offset_s - leader.offset_s) > _MAX_GAP_S:
+                elif is_first or abs(offset_s - leader.offset_s) > MAX_GAP_S:
                     offset_s = _align_offset(offset_s, timelines, packet, queue.peek_packets())
                     timeline.restart_count, leader = leader.restart_count + 1, timeline
                 else:
@@ -193,13 +193,13 @@ def _align_offset(
         if packet.dts is None or not (timeline := pending.get(packet.stream_index)):
             continue
         declared_s = float(packet.dts * packet.time_base)
-        is_near = declared_s + timeline.offset_s <= timeline.end_s + _MAX_GAP_S
+        is_near = declared_s + timeline.offset_s <= timeline.end_s + MAX_GAP_S
         if is_near and (
             timeline.may_be_jitter(declared_s) or not timeline.is_step_back(declared_s)
         ):
             timeline.advance_clock(declared_s, float((packet.duration or 0) * packet.time_base))
             continue
-        if timeline.end_s - declared_s <= offset_s + _MAX_GAP_S:
+        if timeline.end_s - declared_s <= offset_s + MAX_GAP_S:
             required_s = max(required_s, timeline.end_s - declared_s)
         del pending[packet.stream_index]
         if not pending:

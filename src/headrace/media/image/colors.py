@@ -25,7 +25,8 @@ def flatten_image(image: Image.Image) -> Image.Image:
         return _reduce_gray_to_8_bits(image)
     if image.has_transparency_data:
         mode = "L" if image.mode in ("1", "L", "LA") else "RGB"
-        image = image.convert(f"{mode}A")
+        if image.mode != f"{mode}A":  # A conversion to the same mode copies the image.
+            image = image.convert(f"{mode}A")
         background = Image.new(mode, image.size, "white")
         background.paste(image, mask=image)
         return background

@@ -19,10 +19,11 @@ from headrace.errors import MediaError
 from headrace.media.image import png
 from headrace.media.image.colors import convert_to_srgb, flatten_image, needs_conversion
 from headrace.media.image.jpeg import JPEG_SIGNATURE, JpegFile, JpegHeader, split_jpeg
-from headrace.media.image.resize import can_resize, resize_pixels
+from headrace.media.image.resize import Box, can_resize, resize_pixels
 from headrace.media.image.tiff import TIFF_SIGNATURES, read_float_tiff
 from headrace.media.rows import Crop, Quality, Size, compute_center_margins
 from headrace.media.validation.declared_size import read_at
+from headrace.units import MIB
 
 pillow_heif.register_heif_opener(decode_threads=0, thumbnails=False, depth_images=False)
 
@@ -36,6 +37,9 @@ _BOUNDED_EXPANSION_FORMATS = ("PNG", "JPEG", "MPO", "BMP")
 _REDUCED_IMAGE = 1
 # With quality="fast", libjpeg leaves at least this many pixels per output pixel on each axis.
 _MIN_OVERSAMPLING = 1.5
+# Pillow scales a higher image vertically first, which rounds differently.
+_MAX_HORIZONTAL_FIRST_RATIO = 100
+_STRIP_BYTES = 2 * MIB
 _PILLOW_ERRORS = (
     OSError,
     SyntaxError,
@@ -142,10 +146,24 @@ def _resize_image(
         is_converted = needs_conversion(icc_profile, "RGB" if content.shape[2] == 3 else "L")
         if can_resize(size, box) and (reduction > 1 or not is_converted):
             return resize_pixels(content, size, box)
+        if len(content) <= _MAX_HORIZONTAL_FIRST_RATIO * content.shape[1]:
+            return _resize_in_strips(content, size, box)
         image = _convert_pixels(content)
     else:
         image = flatten_image(content)
     return image.resize(size[::-1], Image.Resampling.BILINEAR, box)
+
+
+def _resize_in_strips(pixels: NDArray[np.uint8], size: Size, box: Box) -> Image.Image:
+    """Make the two passes of `Image.resize`, without a copy of all `pixels` in Pillow's layout."""
+    (left, top, right, bottom), width = box, size[1]
+    image = Image.new("RGB" if pixels.shape[2] == 3 else "L", (width, len(pixels)))
+    row_count = max(1, _STRIP_BYTES // pixels[0].nbytes)
+    for start in range(0, len(pixels), row_count):
+        strip = _convert_pixels(pixels[start : start + row_count])
+        strip_size, strip_box = (width, strip.height), (left, 0, right, strip.height)
+        image.paste(strip.resize(strip_size, Image.Resampling.BILINEAR, strip_box), (0, start))
+    return image.resize(size[::-1], Image.Resampling.BILINEAR, (0, top, width, bottom))
 
 
 def _convert_pixels(pixels: NDArray[np.uint8]) -> Image.Image:

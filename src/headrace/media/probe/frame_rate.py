@@ -1,5 +1,6 @@
 """The average frame rate of a video whose header declares none. See journal/probing.md."""
 
+import itertools
 from collections.abc import Iterator
 from contextlib import suppress
 from operator import attrgetter
@@ -10,9 +11,15 @@ import numpy as np
 
 from headrace.media.container.restarts import remove_restarts
 from headrace.media.container.streams import PROBE_BYTES
+from headrace.media.validation.bitstream import HeaderParser
+from headrace.media.validation.order_counts import may_have_fields
+from headrace.media.validation.parameter_sets import ParameterTracker
 
 # Zero is unknown, and one is progressive.
 _FIRST_INTERLACED_FIELD_ORDER = 2
+_INSPECTED_PACKET_COUNT = 16
+# Twice the frame rate, with room for rounded timestamps.
+_MAX_FIELD_RATE_RATIO = 2.02
 
 
 def guess_frame_rate(stream: Any) -> Any:
@@ -43,6 +50,26 @@ def measure_frame_rate(stream: Any) -> Any:
         if any(abs(interval_count / item - span_s) < tolerance_s for item in packet_rates):
             return rate
     return interval_count / span_s
+
+
+def may_count_fields(stream: Any, rate: float) -> bool:
+    """Return whether `rate` is not the bitstream's, and a packet may be a single field."""
+    if stream.cctx.name != "h264" or rate == float(stream.cctx.framerate or 0):
+        return False
+    return any(map(may_have_fields, HeaderParser(stream.cctx).parse_record().sequence_parameters))
+
+
+def correct_field_rate(stream: Any, packet_rate: float) -> float:
+    """Return the bitstream's frame rate if field pictures explain a higher `packet_rate`."""
+    frame_rate = float(stream.cctx.framerate or 0)
+    if not frame_rate < packet_rate <= _MAX_FIELD_RATE_RATIO * frame_rate:
+        return packet_rate
+    parameters = ParameterTracker(stream.cctx)
+    with suppress(av.FFmpegError):
+        for packet in itertools.islice(stream.container.demux(stream), _INSPECTED_PACKET_COUNT):
+            if packet.size and parameters.is_field(parameters.inspect_packet(packet)):
+                return frame_rate
+    return packet_rate
 
 
 def _read_packet_times(stream: Any) -> dict[int, float]:

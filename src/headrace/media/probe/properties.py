@@ -13,20 +13,32 @@ import av.logging
 from av.container import InputContainer
 
 from headrace.errors import MediaError
+from headrace.media.container.files import preserve_offset
 from headrace.media.container.streams import (
     hide_excess,
     measure_excess,
     open_headers,
     select_stream,
 )
-from headrace.media.probe.frame_rate import guess_frame_rate, measure_frame_rate
+from headrace.media.probe.frame_rate import (
+    correct_field_rate,
+    guess_frame_rate,
+    may_count_fields,
+    measure_frame_rate,
+)
 from headrace.media.probe.headers import FFMPEG_MUXER_NAME, copy_header, open_sparse_reader
+from headrace.media.probe.joins import (
+    has_clock_restart,
+    has_later_fragments,
+    has_later_matroska_file,
+)
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import ASF_SIGNATURE, read_at
 
 # FFmpeg's name of the codec, by Pillow's name of the format, unless they are equal.
 _IMAGE_CODECS = {"jpeg": "mjpeg", "mpo": "mjpeg", "avif": "av1", "heif": "hevc"}
 _END_TIME_FORMATS = ("asf", "nut")
+_MPEG_FORMATS = ("mpeg", "mpegts")
 # MP4, WAV and AIFF declare all properties outside their packets.
 _FULL_HEADER = re.compile(rb"....ftyp|.{8}(WAVE|AIF[FC])", re.DOTALL)
 
@@ -64,11 +76,11 @@ def read_properties(file: BinaryIO, damage: DamageLog) -> MediaProperties:
                 probes_packets = not _FULL_HEADER.match(head)
                 find_rate = measure_frame_rate if probes_packets else guess_frame_rate
                 with open_headers(file, probes_packets=probes_packets) as container:
-                    properties = _describe_container(container, file, find_rate)
+                    properties = _describe_file(container, file, find_rate)
                 if properties.video_codec and not (properties.width or probes_packets):
                     # FFmpeg takes the size of some codecs, such as MPEG-4, only from a packet.
                     with open_headers(file, probes_packets=True) as container:
-                        properties = _describe_container(container, file, find_rate)
+                        properties = _describe_file(container, file, find_rate)
     except av.FFmpegError as error:
         raise MediaError(
             "the file is corrupt, truncated or not in a supported video, audio or image format: "
@@ -76,7 +88,7 @@ def read_properties(file: BinaryIO, damage: DamageLog) -> MediaProperties:
         ) from error
     if not (properties.video_codec or properties.audio_codec):
         raise MediaError("the file has no video or audio stream")
-    return properties
+    return properties._replace(duration_s=None) if has_later_matroska_file(file) else properties
 
 
 def _read_copied_header(file: BinaryIO) -> MediaProperties | None:
@@ -90,9 +102,39 @@ def _read_copied_header(file: BinaryIO) -> MediaProperties | None:
             properties = _describe_container(container, None, attrgetter("average_rate"))
             has_video = properties.video_codec is not None
             if (properties.width and properties.fps) if has_video else properties.audio_codec:
+                properties = _correct_rate(properties, container, file)
                 duration_s = header.duration_s or properties.duration_s
                 return properties._replace(duration_s=_subtract_start(duration_s, header.start_s))
     return None
+
+
+def _describe_file(
+    container: InputContainer, file: BinaryIO, find_rate: Callable[[Any], Any]
+) -> MediaProperties:
+    properties = _correct_rate(_describe_container(container, file, find_rate), container, file)
+    is_joined = properties.duration_s and _has_restart(container)
+    return properties._replace(duration_s=None) if is_joined else properties
+
+
+def _correct_rate(
+    properties: MediaProperties, header: InputContainer, file: BinaryIO
+) -> MediaProperties:
+    """The rate in `header` is that of the packets, which may be single fields."""
+    video = select_stream(None, header, "video")
+    if not (properties.fps and may_count_fields(video, properties.fps)):
+        return properties
+    with preserve_offset(file), open_headers(file, probes_packets=True) as container:
+        video = select_stream(None, container, "video")
+        return properties._replace(fps=correct_field_rate(video, properties.fps))
+
+
+def _has_restart(container: InputContainer) -> bool:
+    stream = select_stream(None, container, "video") or select_stream(None, container, "audio")
+    if stream is None:
+        return False
+    if container.format.name.startswith("mov"):
+        return not stream.frames and has_later_fragments(stream)
+    return container.format.name in _MPEG_FORMATS and has_clock_restart(container, stream)
 
 
 def _read_image_header(file: BinaryIO) -> MediaProperties | None:

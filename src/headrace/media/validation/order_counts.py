@@ -3,6 +3,7 @@
 The syntax is that of ITU-T H.264, 7.3, and H.265, 7.3.
 """
 
+import functools
 from typing import NamedTuple
 
 from headrace.media.validation.bitstream import H264_IDR_SLICE, BitReader, PacketHeaders
@@ -28,6 +29,7 @@ class OrderCount(NamedTuple):
     value: int | None = None
     bit_count: int = 0
     step: int = 1
+    is_field: bool = False
 
     def continues_from(self, previous: "OrderCount", frame_count: int) -> bool:
         """Return whether no frame is missing since `previous`, which is `frame_count` earlier."""
@@ -80,6 +82,7 @@ def may_have_fields(sequence_set: bytes) -> bool:
         return False
 
 
+@functools.lru_cache(maxsize=4)
 def _parse_h264_sequence(sequence_set: bytes) -> _H264Sequence:
     bits, has_color_plane = BitReader(sequence_set[1:]), False
     profile = bits.read_bits(24) >> 16
@@ -107,10 +110,11 @@ def _parse_h264_count(slice_head: bytes, sequence_set: bytes, is_open: bool) -> 
     header.skip_numbers(3)
     header.read_bits(2 * sequence.has_color_plane)
     frame_number = header.read_bits(sequence.frame_number_bits)
+    is_field = sequence.may_have_fields and bool(header.read_bits(1))
     if not (order_bits := sequence.order_bits):
-        return OrderCount(is_open, frame_number, sequence.frame_number_bits)
-    if sequence.may_have_fields and header.read_bits(1):
-        return OrderCount(is_open)
+        return OrderCount(is_open, frame_number, sequence.frame_number_bits, is_field=is_field)
+    if is_field:
+        return OrderCount(is_open, is_field=True)
     header.skip_numbers(0 if is_open else 1)
     return OrderCount(is_open, header.read_bits(order_bits), order_bits, step=2)
 

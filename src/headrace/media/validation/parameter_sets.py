@@ -89,6 +89,11 @@ class ParameterTracker:
         )
         return parse_order_count(self._codec_name, headers, sets)
 
+    def is_field(self, headers: PacketHeaders) -> bool:
+        """Return whether an inspected packet with `headers` starts with an H.264 field picture."""
+        count = self.parse_order_count(headers)
+        return count is not None and count.is_field
+
     @cached_property
     def _record_headers(self) -> PacketHeaders:
         return self._parser.parse_record()

@@ -100,8 +100,8 @@ def _inspect_ranges(
     # The other codecs have parameters only in keyframes.
     is_inspected &= table.is_keyframe | (decoder.name in MPEG_CODECS)
     is_read = is_decoded | is_inspected
-    may_hide_reordering = decoder.name == "h264" and not plan.is_reordered
-    if may_hide_reordering and trust_index and not plan.inspected_range.start:
+    is_h264 = decoder.name == "h264"
+    if is_h264 and not plan.is_reordered and trust_index and not plan.inspected_range.start:
         # The first pictures of one encode show whether it has B-frames.
         is_read[: min(MAX_REORDER_DEPTH, plan.inspected_range.stop)] = True
     indices = np.flatnonzero(is_read)
@@ -109,7 +109,7 @@ def _inspect_ranges(
     ranges = ((int(table.offsets[index]), int(sizes[index])) for index in indices)
     parameters = ParameterTracker(decoder)
     previous: tuple[OrderCount, int] | None = None
-    previous_headers = None
+    previous_pts, previous_headers = 0, None
     for index, data in zip(map(int, indices), iterate_ranges(file, ranges), strict=True):
         is_keyframe, is_discarded = bool(table.is_keyframe[index]), bool(table.is_discarded[index])
         pts = int(table.pts[index])
@@ -119,12 +119,13 @@ def _inspect_ranges(
         if not parameters.has_one_frame_per_packet:
             raise PlanMismatchError("a packet may be a single field, or has no picture", pts)
         if (
-            may_hide_reordering
+            is_h264
             and previous_headers
+            and pts > previous_pts
             and is_h264_reordered(parameters, previous_headers, headers)
         ):
             raise PlanMismatchError("the timestamps are in decoding order")
-        previous_headers = headers
+        previous_pts, previous_headers = pts, headers
         if is_keyframe and is_inspected[index] and (count := parameters.parse_order_count(headers)):
             rank = int(plan.ranks[index])
             if previous and not count.continues_from(previous[0], rank - previous[1]):

@@ -15,6 +15,7 @@ import av
 import numpy as np
 from numpy.typing import NDArray
 
+from headrace.batch.progress import decoder_progress
 from headrace.batch.splits import SplitMismatchError
 from headrace.media.container.cuts import MAX_REORDER_DEPTH
 from headrace.media.container.fragment_scan import FragmentOrderError, scan_fragments
@@ -300,4 +301,5 @@ class VideoSampler:
     ) -> Iterator[Frame]:
         decoder = StreamDecoder(source, self.damage)
         for index, (picture, time_s) in enumerate(decoder.decode_frames()):
+            decoder_progress.report_frame()
             yield Frame(index, time_s, decoder.is_keyframe(picture), wrap_picture(picture))
