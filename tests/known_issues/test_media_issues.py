@@ -16,6 +16,7 @@ from headrace.storage.reader import open_version
 from tests.media.test_damaged_files import overwrite_near_packet
 from tests.media.test_image_structure import decode_image, encode_image
 from tests.media.test_output_order import encode_hevc, list_frames
+from tests.media.test_packet_counts import SEI_PAYLOAD, decode_rows, insert_units
 from tests.media.test_read_amplification import encode_with_audio
 from tests.media.test_removed_ranges import remove_ranges
 from tests.media.test_timestamps import encode_with_late_frames, list_times
@@ -176,19 +177,26 @@ def test_overwritten_jpeg_data_never_gives_wrong_pixels(mask):
             np.testing.assert_array_equal(decode_image(changed_data), decode_image(data))
 
 
-@pytest.mark.xfail(
-    reason="only a pass over the file finds the joins", strict=True, raises=AssertionError
-)
-@pytest.mark.parametrize("container_format", ["mpegts", "matroska"])
-def test_duration_of_concatenated_recordings_is_their_sum_or_null(container_format):
+@pytest.mark.xfail(reason="no sample lies near the join", strict=True, raises=AssertionError)
+def test_duration_is_the_sum_or_null_if_the_clock_steps_back_between_samples():
+    # The second recording starts 2 s before the end of the first, and the file lasts 84 s.
     data = b"".join(
-        encode_video(build_noise(frame_count, 16, 16), container_format=container_format)
-        for frame_count in (100, 50)
+        encode_video(build_noise(len(indices)), container_format="mpegts", timestamps=indices)
+        for indices in (range(100, 1300), range(1250, 2150))
     )
 
     duration_s = read_properties(io.BytesIO(data), DamageLog(is_tolerated=False)).duration_s
 
-    assert duration_s in (None, pytest.approx(6, abs=0.2))
+    assert duration_s in (None, pytest.approx(84, abs=0.2))
+
+
+@pytest.mark.xfail(reason="the index has no packet types", strict=True, raises=AssertionError)
+def test_trusted_index_does_not_count_packets_without_a_picture():
+    data = insert_units("libx264", "mp4", lambda _: [b"\6" + SEI_PAYLOAD])
+
+    rows = decode_rows(data, keyframes_only=True, trust_index=True)
+
+    assert [row[0] for row in rows] == [0, 25, 50]
 
 
 @pytest.mark.xfail(reason="FFmpeg reports no missing slice", strict=False)
