@@ -8,7 +8,9 @@
 
 **Fix.** In HEVC, the unit type tells them too. It counts only directly after the stream's first keyframe, so that a damaged type elsewhere stays an error.
 
-**Open.** H.264 has no such type. Accepting any missing picture after the first keyframe would commit damaged clips, so these files need `tolerate_damage=True`.
+H.264 has no such type, and accepting any missing picture after the first keyframe would commit damaged clips. So those are accepted whose picture order count is below the keyframe's, directly after it.
+
+With `trust_index=True`, a selection counted those pictures in `frame_index`, in both codecs. Its plan now also decodes the second frame, and ends if that is missing.
 
 **Cost.** The headers of a few more packets are parsed. Not measured.
 

@@ -47,3 +47,20 @@ def test_later_picture_whose_damaged_type_is_leading_is_an_error():
 
     with pytest.raises(MediaError):
         list(VideoDecoder()({"data": bytes(data)}))
+
+
+@pytest.mark.parametrize("trust_index", [False, True])
+@pytest.mark.parametrize("codec", ["libx265", "libx264"])
+def test_selection_does_not_count_the_leading_pictures(codec, trust_index):
+    decoder = VideoDecoder(keyframes_only=True, trust_index=trust_index)
+
+    assert [row["frame_index"] for row in decoder({"data": build_cut(codec)})] == [0, 10]
+
+
+def test_damaged_picture_after_the_leading_ones_is_an_error():
+    data = bytearray(build_cut("libx264"))
+    with av.open(io.BytesIO(data)) as container:
+        data[list(container.demux())[2].pos + 4] = 0
+
+    with pytest.raises(MediaError):
+        list(VideoDecoder()({"data": bytes(data)}))

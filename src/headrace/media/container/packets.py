@@ -33,7 +33,7 @@ from headrace.media.validation.later_recordings import (
     has_equal_live_recordings,
     has_later_recording,
 )
-from headrace.media.validation.output_order import OutputOrderTracker
+from headrace.media.validation.output_order import LeadingPictureTracker, OutputOrderTracker
 from headrace.media.validation.pictures import HEVC_RASL_TYPES, PictureTracker
 from headrace.media.validation.sequences import SequenceTracker
 from headrace.media.validation.skipped_packets import TAG_PREFIXES, GapTracker
@@ -93,6 +93,7 @@ class StreamDecoder:
         self._parser = HeaderParser(source.stream.cctx)
         self._sequences = SequenceTracker(source.stream.cctx)
         self._output_order = OutputOrderTracker(source.stream.cctx)
+        self._leading_pictures = LeadingPictureTracker(source.stream.cctx)
         self._gaps = GapTracker(source)
         self._clock = FrameClock(source, damage)
         self._follows_join = False
@@ -293,6 +294,8 @@ class StreamDecoder:
             self._is_starting, self._keyframe_pts = False, packet.pts
         if packet is not None and not self._is_starting:
             self._pictures.add_packet(packet, self._keyframe_pts, slice_type)
+            if self._leading_pictures.is_leading(packet):
+                self._pictures.discard_packet(packet)
         yield from self._send_packet(packet)
 
     def _drain_decoder(self) -> Iterator[Any]:

@@ -120,6 +120,32 @@ class CountOrderTracker:
         return latest is None or latest[1].is_before(count)
 
 
+class LeadingPictureTracker:
+    """Finds the H.264 pictures that are shown before the open keyframe at which a file starts.
+
+    They have no unit type of their own, and a muxer may have moved their PTS behind the keyframe's.
+    """
+
+    def __init__(self, decoder: Any) -> None:
+        self._is_at_start = decoder.name == "h264"
+        self._parameters = ParameterTracker(decoder)
+        self._keyframe_count: OrderCount | None = None
+
+    def is_leading(self, packet: "av.Packet[Any]") -> bool:
+        """Record the next `packet`, from the first keyframe on."""
+        if not self._is_at_start:
+            return False
+        count = self._parameters.parse_order_count(self._parameters.inspect_packet(packet))
+        if count is None or count.step == 1 or not count.is_open:
+            self._is_at_start = False
+        elif self._keyframe_count is None:
+            self._is_at_start, self._keyframe_count = packet.is_keyframe, count
+            return False
+        else:
+            self._is_at_start = count.is_before(self._keyframe_count)
+        return self._is_at_start
+
+
 def is_h264_reordered(
     parameters: ParameterTracker, previous: PacketHeaders, headers: PacketHeaders
 ) -> bool:

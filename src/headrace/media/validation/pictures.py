@@ -128,7 +128,7 @@ class PictureTracker:
         return header is not None and ord(header[1]) >> 3 & 7 == _MPEG2_B_TYPE
 
     def discard_packet(self, packet: "av.Packet[Any]") -> None:
-        """Expect no frame for `packet`, whose references a join has removed."""
+        """Expect no frame for `packet`, whose references a cut or a join has removed."""
         self._pending_pts -= {packet.pts}
 
     def add_frame(self, frame: Any) -> None:

@@ -215,7 +215,7 @@ class VideoSampler:
         # `read_packets` compares the picture order counts instead.
         has_counts = source.stream.cctx.name in ORDER_COUNT_CODECS and not self.trust_index
         # A muxer may have moved the leading pictures of a cut, which give no frames, behind it.
-        first_count = 2 if source.stream.cctx.name in MPEG2_CODECS else 1
+        first_count = 2 if source.stream.cctx.name in MPEG2_CODECS or self.trust_index else 1
 
         def build_plan() -> DecodingPlan:
             index = FrameIndex(table, clock, is_complete)
