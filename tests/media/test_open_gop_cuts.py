@@ -27,12 +27,7 @@ def build_cut(codec):
     return copy_packets(data, "mp4", select_packets)
 
 
-_H264_XFAIL = pytest.mark.xfail(
-    reason="H.264 has no unit type for leading pictures", strict=True, raises=MediaError
-)
-
-
-@pytest.mark.parametrize("codec", ["libx265", pytest.param("libx264", marks=_H264_XFAIL)])
+@pytest.mark.parametrize("codec", ["libx265", "libx264"])
 def test_cut_gives_the_frames_that_can_be_decoded(codec):
     data = build_cut(codec)
 
