@@ -22,6 +22,7 @@ from headrace.media.container.files import open_view, preserve_offset
 from headrace.media.container.hidden_tracks import split_tracks
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import measure_id3_tags, read_at, read_declared_size
+from headrace.media.validation.nut_index import NUT_SIGNATURE, measure_nut_trailer
 from headrace.units import KIB, MIB
 
 MAX_FRAME_PIXELS = 16384 * 8192
@@ -221,6 +222,9 @@ def get_container_ratio(stream: Any) -> Any:
 
 def hide_excess(file: BinaryIO, excess_bytes: int | None) -> BinaryIO:
     """Return `file` without the bytes after its declared size, if FFmpeg would misread them."""
+    if excess_bytes is None and read_at(file, 0, len(NUT_SIGNATURE)) == NUT_SIGNATURE:
+        trailer_bytes = measure_nut_trailer(file)
+        return open_view(file, 0, trailer_bytes) if trailer_bytes else file
     if not excess_bytes or excess_bytes < 0:
         return file
     head, tail = read_at(file, 0, 12), read_at(file, file.seek(0, io.SEEK_END) - excess_bytes, 12)
