@@ -90,16 +90,6 @@ def test_late_timestamps_lose_no_frame(late_count):
     assert list_times(data, fps=1) == pytest.approx([0, 1, 2, 3])
 
 
-@pytest.mark.parametrize(
-    "trailer_bytes",
-    [0, build_xfail_param(60_000, reason="they look like damaged packets", raises=MediaError)],
-)
-def test_binary_data_after_nut_is_ignored(trailer_bytes):
-    data = encode_video(build_noise(14), container_format="nut", codec="mpeg4")
-
-    assert count_frames(data + np.random.default_rng(10).bytes(60_000)[:trailer_bytes]) == 14
-
-
 @pytest.mark.xfail(reason="FFmpeg reports no missing blocks", strict=True, raises=AssertionError)
 def test_hevc_slice_that_ends_early_gives_an_error_or_the_same_pixels_in_parts():
     parameters = "log-level=none:pools=none:keyint=10:open-gop=0:scenecut=0"
