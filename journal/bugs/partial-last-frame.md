@@ -32,7 +32,7 @@ A whole HEVC slice gives the same pixels whatever bytes follow it, so it is deco
 
 None of 1,800 complete packets from nine sets of encoder options counted as partial.
 
-**Cost.** Four more decodes of one picture for each pass over such a file, and two for MPEG-2.
+**Cost.** Four more decodes of one picture for each pass over such a file, and two for MPEG-2. For 4 s of 720p HEVC at `fps=1`, the CPU time rose from 40 to 55 ms.
 
 **Still open.** Of 892 truncations of pictures with two small slices, 46 keep a partial frame, nearly all within 13 bytes of the second slice's start. FFmpeg does not report a missing slice, and the bytes that follow change nothing.
 The missing area is zero in a new decoder, but so is a valid green frame, which would be lost without an error. So that test was rejected.

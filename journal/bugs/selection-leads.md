@@ -10,7 +10,7 @@
 
 AV1 from libaom with `enable-keyframe-filtering=2` also has no rows with `keyframes_only`. That is right: its keyframes are never shown, and neither the container nor the decoder marks any of the 75 frames.
 
-**Cost.** Two slice headers are parsed for about a third of the packets of H.264 with B-frames.
+**Cost.** Two slice headers are parsed for about a third of the packets of H.264 with B-frames. Four frames of a video of 30,000 small ones take 0.26 s of CPU time instead of 0.21.
 
 **Still open.** With `trust_index=True`, a packet with only metadata counts as a frame unless it is read. Its entry in the index has a size, a time and a keyframe flag like any other, and a picture that repeats the previous one is as small.
 So only reading the packets can tell, which is what the option omits.
