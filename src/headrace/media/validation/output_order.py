@@ -127,7 +127,7 @@ class LeadingPictureTracker:
     """
 
     def __init__(self, decoder: Any) -> None:
-        self._is_at_start = decoder.name == "h264"
+        self._is_at_start: bool = decoder.name == "h264"
         self._parameters = ParameterTracker(decoder)
         self._keyframe_count: OrderCount | None = None
 
