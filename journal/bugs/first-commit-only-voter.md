@@ -26,6 +26,7 @@ A borrowed worker finishes its started inputs, and loads both jobs' models. That
 An independent test of this fix found two more bugs:
 
 - A borrowed worker first had the usual 4 s to finish. A series of small jobs on new tables then kept a job with inputs of 30 s from finishing any.
+  That job now progresses, but each small job waits for the loan: 32 to 126 s instead of 4 s, and the first of three committed unchecked after the 120 s.
 - In an ordered stage, a ballot waited behind all queued inputs, so the election timed out and every worker joined unchecked. A `ReorderQueue` now opens replays first.
 
 **Test.** `tests/coordinator/test_share_votes.py`, and the last two tests of `tests/faults/test_worker_check.py`.

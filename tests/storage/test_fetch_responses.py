@@ -150,9 +150,11 @@ def test_retry_after_is_seconds_or_a_date_on_the_server_clock(value, expected_s)
         ("gzip", gzip.compress(CONTENT)),
         ("X-GZIP", gzip.compress(CONTENT[:9]) + gzip.compress(CONTENT[9:])),
         ("deflate", zlib.compress(CONTENT)),
+        ("deflate", zlib.compress(CONTENT, wbits=-15)),
+        ("deflate", zlib.compress(CONTENT, level=0, wbits=-15)),
         ("utf-8", CONTENT),
     ],
-    ids=["gzip", "members", "deflate", "no-compression"],
+    ids=["gzip", "members", "deflate", "raw", "raw-stored", "no-compression"],
 )
 def test_content_encoding_is_decoded(start_http_server, encoding, body):
     headers = {"Content-Encoding": encoding}

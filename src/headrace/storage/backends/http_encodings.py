@@ -10,6 +10,7 @@ from headrace.units import KIB
 _OUTPUT_CHUNK_BYTES = 64 * KIB
 # Accepts the header of both formats.
 _GZIP_OR_ZLIB = zlib.MAX_WBITS | 32
+_GZIP_FIRST_BYTE = 0x1F
 
 
 class ContentDecoder:
@@ -21,8 +22,14 @@ class ContentDecoder:
         self._encoding = encoding
         self._url = url
         self._decoder = zlib.decompressobj(_GZIP_OR_ZLIB)
+        self._may_be_raw = encoding == "deflate"
 
     def decode_chunk(self, data: bytes) -> Iterator[bytes]:
+        if data and self._may_be_raw:
+            self._may_be_raw = False
+            # Some servers omit the zlib header. No encoder starts a block like either header.
+            if data[0] != _GZIP_FIRST_BYTE and data[0] & 0xF != zlib.DEFLATED:
+                self._decoder = zlib.decompressobj(-zlib.MAX_WBITS)
         try:
             while data:
                 if self._decoder.eof:  # A gzip stream may have several members.
