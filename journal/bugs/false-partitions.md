@@ -16,4 +16,7 @@ Those repeats happen, and the status counts them.
 
 **Cost.** A partition is reported up to one heartbeat later, and not until both workers have been punctual for 7 s. Routes and exclusions do not use this verdict, so they are as fast as before.
 
+**Open.** So two stalls within a minute that each block rows can still exclude a worker. Ignoring those dials too was not built:
+a job whose workers are late every few seconds would then never get around a real partition.
+
 **Tests.** `tests/coordinator/test_partition_reports.py`.

@@ -85,3 +85,13 @@ def test_partition_that_outlasts_a_stall_is_one_incident_despite_further_stalls(
         send_heartbeats(cluster, 2, **{field: ["b"]})
 
     assert count_partitions(cluster) == 1
+
+
+@pytest.mark.xfail(reason="exclusions count any failed dial", strict=True, raises=AssertionError)
+def test_two_stalls_that_each_fail_a_dial_exclude_no_worker(cluster):
+    for _ in range(2):
+        send_heartbeats(cluster, 5, "a")
+        cluster.send_heartbeat("a", unreachable_worker_ids=["b"], blocking_worker_ids=["b"])
+        send_heartbeats(cluster, 20)
+
+    assert "worker_excluded" not in cluster.get_status().event_counts
