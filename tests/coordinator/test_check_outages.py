@@ -119,6 +119,7 @@ def test_only_worker_commits_nothing_while_a_lent_worker_finishes_a_long_input()
     cluster = Cluster().start_first_job("x")
     cluster.submit_job("other", table_uri="/other")
     cluster.connect_worker("a")
+    cluster.run_workers(3)
 
     cluster.finish_inputs("x")
     cluster.run_workers(150)
