@@ -13,6 +13,9 @@
 Renaming or refusing every column with a decoder's name was rejected: `cls`, `json` and `txt` of `read_webdataset` are bytes that are meant for those decoders.
 Members for `npy`, `npz`, `pth` and `ten` are judged by their signature, a pickle by its opcodes, and `cbor` is not checked.
 
+A first version selected the values with `if_else` and a null scalar, which returns other memory for a slice of bytes before pyarrow 24. An independent test found wrong members with versions 21 to 23.
+It now uses `take`. The test with 10,000 captions can fail only with those versions.
+
 **Cost.** Each value of such a column is parsed once in Python. A WebDataset export of an earlier release is copied again if it has such a column.
 
 **Test.** `tests/export/test_readers.py`.

@@ -157,3 +157,12 @@ def test_iceberg_refuses_the_schema_that_an_earlier_release_has_proposed(
 
     with pytest.raises(TableError, match="Iceberg cannot hold"):
         hr.export_table(table, tmp_path / "target", "iceberg")
+
+
+def test_webdataset_members_of_later_batches_have_their_own_bytes(write_rows, tmp_path):
+    texts = [f"caption {index}" for index in range(10_000)]
+    table = write_rows({"a": [{"txt": text.encode()} for text in texts]})
+
+    hr.export_table(table, tmp_path / "target", "webdataset")
+
+    assert [sample["txt"] for sample in read_samples(tmp_path / "target")] == texts

@@ -89,8 +89,8 @@ def _encode_column(name: str, column: pa.Array) -> list[pa.Array]:
     if pa.types.is_binary(column.type):
         if (is_valid := find_validator(name)) is None:
             return [column]
-        mask = pa.array([item.is_valid and is_valid(item.as_py()) for item in column], pa.bool_())
-        return [pc.if_else(mask, column, None), pc.if_else(mask, None, column)]
+        mask = np.array([item.is_valid and is_valid(item.as_py()) for item in column], bool)
+        return [_keep_values(column, mask), _keep_values(column, ~mask)]
     if _is_text(column.type) or pa.types.is_integer(column.type):
         return [column.cast(pa.string())]
     if not _is_array(column.type):
@@ -99,7 +99,12 @@ def _encode_column(name: str, column: pa.Array) -> list[pa.Array]:
         return [arrays]
     rows = (_encode_arrays(column.slice(index, 1)) for index in range(len(column)))
     arrays = pa.concat_arrays([row or pa.nulls(1, pa.large_binary()) for row in rows])
-    return [arrays, _encode_json(pc.if_else(arrays.is_null(), column, None))]
+    return [arrays, _encode_json(_keep_values(column, np.asarray(arrays.is_null())))]
+
+
+def _keep_values(column: pa.Array, mask: np.ndarray) -> pa.Array:
+    """Return null where `mask` is false. Before pyarrow 24, `if_else` corrupts sliced bytes."""
+    return column.take(pa.array(np.arange(len(column)), mask=~mask))
 
 
 def _encode_arrays(lists: pa.Array) -> pa.Array | None:
