@@ -14,7 +14,7 @@ Renaming or refusing every column with a decoder's name was rejected: `cls`, `js
 Members for `npy`, `npz`, `pth` and `ten` are judged by their signature, a pickle by its opcodes, and `cbor` is not checked.
 
 A first version selected the values with `if_else` and a null scalar, which returns other memory for a slice of bytes before pyarrow 24. An independent test found wrong members with versions 21 to 23.
-It now uses `take`. The test with 10,000 captions can fail only with those versions.
+It now uses `take`, and the two other such calls on strings, for empty CSV cells and the ids of a watched source, use an array of nulls. No wrong row was seen there. The test with 10,000 captions can fail only with those versions.
 
 **Cost.** Each value of such a column is parsed once in Python. A WebDataset export of an earlier release is copied again if it has such a column.
 

@@ -67,7 +67,7 @@ class Block:
             rows, partition = self.decode_json_objects(), self.fragment.partition
             return [[row.get(name, partition.get(name)) for row in rows] for name in names]
         return [
-            pc.if_else(pc.equal(self.batch[name], ""), None, self.batch[name])
+            _replace_empty_strings(self.batch[name])
             if self.fragment.is_delimited and name not in self.fragment.partition
             else self.batch[name]
             for name in names
@@ -259,3 +259,8 @@ def _replace_nanoseconds(value_type: pa.DataType) -> pa.DataType:
     if pa.types.is_nested(value_type) and hasattr(value_type, "value_type"):
         return pa.large_list(_replace_nanoseconds(value_type.value_type))
     return value_type
+
+
+def _replace_empty_strings(values: pa.Array) -> pa.Array:
+    """With a null scalar, `if_else` corrupts a slice of strings before pyarrow 24."""
+    return pc.if_else(pc.equal(values, ""), pa.nulls(len(values), values.type), values)

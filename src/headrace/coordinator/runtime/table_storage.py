@@ -325,7 +325,9 @@ class TableStorage:
             for start, input_ids, versions in self._iterate_processed_inputs():
                 if spec.watch_s:
                     is_listed = pc.is_in(input_ids, read_ids())
-                    input_ids = pc.if_else(is_listed, input_ids, pa.scalar(None, input_ids.type))
+                    # With a null scalar, `if_else` corrupts a slice of strings before pyarrow 24.
+                    nulls = pa.nulls(len(input_ids), input_ids.type)
+                    input_ids = pc.if_else(is_listed, input_ids, nulls)
                 yield start, input_ids, versions
 
         self.committer.resolve_type_conflicts(iterate_inputs, check)
