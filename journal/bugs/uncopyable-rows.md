@@ -16,3 +16,15 @@ So does that of a `filter` or `flat_map` whose row cannot be pickled for its [se
 Repeating such a call in the same process [has lost rows](recorded-then-failed.md).
 
 **Tests.** `tests/executor/test_row_snapshot.py`, and `test_call_is_not_repeated_with_a_generator_that_it_has_consumed`.
+
+## That fix gave wrong rows for closures
+
+**Found by** an independent test of the fix. A `flat_map` yielded rows with `file.read`, or a lambda that calls it. A fused `map` read its record and then failed once. The repeated call read the next record, and 240 of 300 rows were wrong.
+
+**Cause.** A value that does not pickle is copied by `copy.deepcopy`, which returns functions, built-in methods and classes themselves. They counted as copied. Inside a list or an object they always had.
+
+**Fix.** Before that fallback, a snapshot visits the value's objects (`executor/state_checks/deep_copies.py`). A closure, a mutable default, a bound built-in method, a local class whose methods have such state, or an object without a reduction makes it uncopyable.
+
+**Cost.** One more traversal of such values, within the allowance for copies. A transient error at a row with a closure restarts its input, even if the closure is harmless.
+
+**Test.** `test_call_is_not_repeated_with_a_value_that_is_bound_to_a_file`

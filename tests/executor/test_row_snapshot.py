@@ -1,17 +1,23 @@
 """A failed call is repeated with its row as it was, or not at all."""
 
+import collections
+import dataclasses
 import datetime
 import decimal
 import enum
+import functools
 import io
 import re
 import threading
+import types
+import weakref
 
 import av
 import numpy as np
 import pytest
 
 from headrace.executor.failures.retries import RetryBudget, RetryingFunction
+from headrace.executor.failures.row_snapshot import RowSnapshot
 from headrace.protocol.messages.executor import RunTask
 
 
@@ -94,3 +100,53 @@ def test_call_is_not_repeated_with_a_file_that_cannot_be_restored(tmp_path, mode
 
     with path.open(mode) as file, pytest.raises(ConnectionError):
         call_after_failures(file, use_file, failure_count=1)
+
+
+def create_local_reader(file):
+    class Reader:
+        def read(self):
+            return file.read(1)
+
+    return Reader()
+
+
+@pytest.mark.parametrize(
+    ("create_value", "use_value"),
+    [
+        (lambda file: lambda: file.read(1), lambda read: read()),
+        (lambda file: lambda source=file: source.read(1), lambda read: read()),
+        (lambda file: file.read, lambda read: read(1)),
+        (lambda file: [file.read], lambda reads: reads[0](1)),
+        (lambda file: functools.partial(file.read, 1), lambda read: read()),
+        (lambda file: types.SimpleNamespace(read=file.read), lambda reader: reader.read(1)),
+        (weakref.ref, lambda reference: reference().read(1)),
+        (create_local_reader, lambda reader: reader.read()),
+    ],
+    ids=["closure", "default", "method", "list", "partial", "attribute", "weakref", "class"],
+)
+def test_call_is_not_repeated_with_a_value_that_is_bound_to_a_file(
+    tmp_path, create_value, use_value
+):
+    (path := tmp_path / "file").write_text("data")
+
+    with path.open("rb") as file:
+        assert not RowSnapshot({"value": create_value(file)}).is_independent
+        with pytest.raises(ConnectionError):
+            call_after_failures(create_value(file), use_value, failure_count=1)
+
+
+def test_values_of_local_classes_and_functions_without_state_are_copied():
+    @dataclasses.dataclass(frozen=True)
+    class Box:
+        corners: list = dataclasses.field(default_factory=list)
+
+        def __str__(self):
+            return super().__str__()
+
+    class Side(enum.Enum):
+        LEFT = 1
+
+    point = collections.namedtuple("Point", "x y")(1, np.zeros(3))
+    values = [Box(), Side.LEFT, point, collections.defaultdict(lambda: 0), dict.fromkeys, len]
+
+    assert RowSnapshot(dict(enumerate(values))).is_independent

@@ -20,7 +20,7 @@ _LOCK_TYPES = (type(threading.Lock()), type(threading.RLock()))
 class RowSnapshot:
     """Holds a copy of each value that has one, and the state of each other value.
 
-    A value that is its own copy, such as an `Enum` member or a function, counts as copied.
+    A value that is its own copy, such as an `Enum` member, counts as copied. A closure does not.
     """
 
     def __init__(self, row: Row) -> None:

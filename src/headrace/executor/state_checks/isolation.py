@@ -14,13 +14,14 @@ import numpy as np
 from headrace.batch.columns import IMMUTABLE_TYPES, Columns, Record, Row, iterate_rows
 from headrace.batch.foreign import dump_values
 from headrace.executor.runners.buffers import BufferPool
+from headrace.executor.state_checks.deep_copies import check_deep_copy
 
 
 def isolate_row(
     row: Row,
     record_array: Callable[[int], None] = lambda _: None,
     fresh_column: str | None = None,
-    record_uncopyable: Callable[[str], None] = lambda _: None,
+    record_uncopyable: Callable[[str], None] | None = None,
 ) -> Row:
     """Replace each value of `row` that anything else can reach with a copy, and return `row`.
 
@@ -30,7 +31,7 @@ def isolate_row(
     Args:
         record_array: Called with the size in bytes of each array, before any copy of it.
         fresh_column: A column whose array its producer is known never to access again.
-        record_uncopyable: Called with the name of each value that stays because it has no copy.
+        record_uncopyable: Called with the name of each value that has no independent copy.
     """
     objects = {}
     for name in row:
@@ -94,7 +95,7 @@ def split_record(record: Record) -> list[Row]:
     return rows
 
 
-def _copy_objects(objects: Row, record_uncopyable: Callable[[str], None] = lambda _: None) -> Any:
+def _copy_objects(objects: Row, record_uncopyable: Callable[[str], None] | None = None) -> Any:
     buffers: list[pickle.PickleBuffer] = []
     try:
         data = dump_values(objects, buffers.append)
@@ -102,9 +103,12 @@ def _copy_objects(objects: Row, record_uncopyable: Callable[[str], None] = lambd
     except Exception:  # An instance of a class that cannot be imported, for example.
         for name in objects:
             try:
+                if record_uncopyable:
+                    check_deep_copy(objects[name])
                 objects[name] = copy.deepcopy(objects[name])
             except Exception:  # What cannot be copied cannot pass through the arena either.
-                record_uncopyable(name)
+                if record_uncopyable:
+                    record_uncopyable(name)
         return objects
 
 
