@@ -11,3 +11,15 @@
 **Cost.** A stage that never fits at its full concurrency restarts its inputs about twice a minute. One input that grows beyond the budget in small steps restarts the others up to three times, instead of isolating them all.
 
 **Test.** `test_inputs_that_do_not_fit_together_run_with_fewer_calls_unless_they_are_few` in `tests/worker/test_async_calls.py`.
+
+## Long inputs then never finished
+
+**Found by** an independent test of that fix. With calls of 200 s, nothing was committed after 420 s, and 60 inputs had started again 280 times.
+
+**Cause.** The limit rose on a timer alone, so the next shortage came within 180 s and restarted every input.
+
+**Fix.** The limit stays until the first attempts that ran under it have left the stage. Restarted inputs run first, so each shortage is followed by their outcomes.
+
+**Cost.** One of those calls that hangs keeps the limit until its timeout.
+
+**Test.** `test_lowered_call_limit_rises_only_after_its_first_inputs_have_finished`

@@ -91,3 +91,20 @@ def test_inputs_that_do_not_fit_together_run_with_fewer_calls_unless_they_are_fe
     assert driver.killed_names == ["call"]
     executor = driver.state._supervision.executors[driver.executor_ids["call"]]
     assert min(executor.call_limit, executor.task_rows) == expected_count
+
+
+def test_lowered_call_limit_rises_only_after_its_first_inputs_have_finished():
+    stages = [StageSpec(name="call", kind="map", is_async=True), StageSpec(name="w", kind="write")]
+    driver = WorkerDriver(stages, None)
+    driver.send_event(GrantLease("run", [InputRecord(i, str(i), "", b"row") for i in range(48)]))
+    driver.request_heap("call", 20 * MIB, 10 * MIB)
+    driver.advance_time(100)
+    executor = driver.state._supervision.executors[driver.executor_ids["call"]]
+
+    assert executor.call_limit == 12
+
+    for task_id in list(executor.tasks):
+        driver.send_executor_message("call", TaskDone(task_id, 0.01, 20 * MIB))
+    driver.advance_time(1)
+
+    assert executor.call_limit > 12

@@ -185,6 +185,8 @@ class FetchPool(ConcurrentPool):
 class AsyncPool(ConcurrentPool):
     # The successful calls since the last check for throttling, and those that needed a retry.
     _call_count = _repeated_call_count = 0
+    # The unfinished ones among the first attempts under a lowered memory limit, or None before any.
+    _awaited_ids: set[int] | None = None
 
     @property
     def _max_calls(self) -> float:
@@ -200,13 +202,24 @@ class AsyncPool(ConcurrentPool):
 
     def limit_fitting_calls(self, call_count: int) -> None:
         self._memory_limit.decrease_limit(call_count, self.context.now_s, _MEMORY_PERIOD_S)
+        self._awaited_ids = None
 
     def get_call_count(self) -> int:
         return int(min(self.max_fitting_calls, self._max_rows, self.input_call_limit))
 
     def handle_tick(self, elapsed_s: float) -> None:
         super().handle_tick(elapsed_s)
-        self._memory_limit.handle_tick(self.context.now_s)
+        if self._memory_limit.value < math.inf and self._has_finished_first_attempts():
+            self._memory_limit.handle_tick(self.context.now_s)
+
+    def _has_finished_first_attempts(self) -> bool:
+        """Return whether the memory limit may rise, which can restart the inputs in flight."""
+        attempt_ids = {key for e in self.executors for key in e.get_in_flight_attempts()}
+        if self._awaited_ids is None:
+            self._awaited_ids = attempt_ids or None
+            return False
+        self._awaited_ids &= attempt_ids
+        return not self._awaited_ids
 
     def needs_executor(self) -> bool:
         """A retiring executor ends only with its last call, which may take several timeouts."""
