@@ -55,6 +55,13 @@ def test_refusal_that_may_be_throttling_never_fails_a_url(status, probe_interval
     assert measure_retry_duration(status, probe_interval, **options) is None
 
 
+@pytest.mark.parametrize("status", [502, 504])
+def test_gateway_that_serves_only_its_cache_fails_no_url_before_an_outage_would(status):
+    duration_s = measure_retry_duration(status, probe_interval=1, url_count=2)
+
+    assert duration_s is None or duration_s >= http_failures.HOST_OUTAGE_TIMEOUT_S
+
+
 @pytest.fixture
 def short_limits(monkeypatch):
     monkeypatch.setattr(http_failures, "URL_FAILURE_TIMEOUT_S", 0.0)

@@ -205,8 +205,9 @@ class RetryPolicy:
             return True
         if isinstance(error, CredentialsUnavailableError) or error.retry_after_s:
             return False
-        is_only_refusal = error.status == 503 and len(self.host.refused_requests) <= 1
-        return self._is_input and (error.status in (502, 504) or is_only_refusal)
+        # A gateway whose origin is down still serves the probed URL from its cache.
+        is_only_refusal = len(self.host.refused_requests) <= 1
+        return self._is_input and error.status in (502, 503, 504) and is_only_refusal
 
     def _select_timeout(self, error: StoreUnavailableError) -> float:
         if isinstance(error, UnresolvedHostError) and self.host.success_count == 0:
