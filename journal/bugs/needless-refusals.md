@@ -20,7 +20,7 @@ so a subprocess now counts only after one, of any address family. Without the ga
 
 **Not solved.** A file that a call builds after any connection makes the system calls of a download, and so does a session token. Undoing that rule would let downloaded weights change unnoticed, so the refusal stays, and names `volatile_files`.
 [Reflection](reflection.md) and [`"keep"` without work](keep-without-work.md) were fixed later.
-So were [unused functions](unused-functions.md).
+Omitting the unused code of a module that a function imports would change stored fingerprints.
 
 **Failed attempt for flag files.** A positive test by the job's own code opened the file too, and one that was older than the run became binding. That refused `1.01 if exists(flag) else 1.0` after the flag had appeared.
 It equally refused `if exists(flag): sleep(0.01)`, whether the flag had appeared or gone, and release ab58ba4 accepts that. Files that pause or throttle a stage make the same system calls as those that change its rows,

@@ -15,3 +15,9 @@ With a local copy of timm it took up to 44 s instead of 33 to 38. The walks repe
 Omitting either would let a real change pass.
 
 **Tests.** `tests/pipeline/test_unused_functions.py`.
+
+## Undone
+
+An independent test showed 11 programs whose edit of a called function then passed as unused, so that two versions shared a table. Several need no reflection:
+`import pkg.ops` in one function binds `ops` in the package, where another function of the stage uses it. A needless refusal is the lesser bug, so the fix and its tests were reverted.
+`test_edit_of_a_function_that_another_function_has_imported_is_refused` in `tests/pipeline/test_package_attributes.py` keeps that case.

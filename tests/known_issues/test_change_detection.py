@@ -94,22 +94,13 @@ def test_class_that_a_library_finds_by_reflection_is_compared(tmp_path):
     run_script(tmp_path, 3, expected_code=1)
 
 
-@pytest.mark.parametrize(
-    "definition",
-    [
-        "def train():\n    pass",
-        pytest.param(
-            "class Trainer(Base):\n    pass",
-            marks=pytest.mark.xfail(strict=True, reason="its base class may register it"),
-        ),
-    ],
-)
-def test_unused_function_of_a_module_that_a_constructor_imports_is_ignored(tmp_path, definition):
+@pytest.mark.xfail(strict=True, reason="the fingerprint has the whole module")
+def test_unused_function_of_a_module_that_a_constructor_imports_is_ignored(tmp_path):
     script = PIPELINE.format(imports="", constructor="from net import Net; self.model = Net()")
     (tmp_path / "pipeline.py").write_text(script)
     (tmp_path / "net.py").write_text(NET)
     run_script(tmp_path, 2)
-    (tmp_path / "net.py").write_text(f"{NET}\n{definition}\n")
+    (tmp_path / "net.py").write_text(f"{NET}\ndef train():\n    pass\n")
 
     run_script(tmp_path, 3)
 

@@ -92,14 +92,9 @@ def read_imported_files(
             if source := read_source_file(str(path)):
                 package = module_name if path.stem == "__init__" else module_name.rpartition(".")[0]
                 pending_names += [
-                    name for name in list_file_imports(source, package) if name not in pending_names
+                    name for name in list_imports(source.code, package) if name not in pending_names
                 ]
                 yield source, package
-
-
-@functools.cache
-def list_file_imports(source: SourceFile, package: str) -> tuple[str, ...]:
-    return tuple(list_imports(source.code, package))
 
 
 def find_definition(code: CodeType, *, is_exact: bool = False) -> Function | None:

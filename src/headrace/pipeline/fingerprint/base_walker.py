@@ -5,7 +5,6 @@ some state, so they decide only until the table has the digests of `state_walker
 must never change.
 """
 
-import ast
 import functools
 import hashlib
 import inspect
@@ -231,11 +230,7 @@ def compute_source_digests(module_names: Iterable[str], *, is_portable: bool = F
 
 @functools.lru_cache(maxsize=256)
 def _hash_source(source: SourceFile, is_portable: bool) -> str:
-    return hash_syntax(source.tree, is_portable=is_portable)
-
-
-def hash_syntax(tree: ast.Module, *, is_portable: bool) -> str:
-    syntax = describe_syntax(tree, is_portable=is_portable)
+    syntax = describe_syntax(source.tree, is_portable=is_portable)
     return hashlib.sha256(marshal.dumps(syntax, MARSHAL_VERSION)).hexdigest()
 
 

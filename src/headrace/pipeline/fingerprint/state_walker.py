@@ -48,7 +48,6 @@ from headrace.pipeline.fingerprint.base_walker import (
 )
 from headrace.pipeline.fingerprint.name_uses import NameUses, find_uses
 from headrace.pipeline.fingerprint.released_options import STATE_OPTIONS, omit_added_options
-from headrace.pipeline.fingerprint.unused_functions import PROGRAM_RUNNERS, compute_used_digests
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.module_state import has_settings
 from headrace.pipeline.process_values import describe_seed, reduce_generator
@@ -98,18 +97,8 @@ def compute_state(stage: Stage, volatile_names: Collection[str] = ()) -> StageSt
         return StageState({}, set())
     # Tokenizers and sessions hold the paths of their files, which depend on the machine.
     hub_directory = getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", "")
-    roots = list(filter(None, [*stage.root_directories, *site.getsitepackages(), hub_directory]))
-    walker = _StateWalker(roots, volatile_names)
-    state = walker.walk_stage(stage.method_name, stage.factory)
-    if walker.has_unused_code and state.texts.isdisjoint(PROGRAM_RUNNERS):
-        # Tables of release ab58ba4 have only the first of the alternatives.
-        walker = _StateWalker(roots, volatile_names, omits_unused_code=True)
-        digests = walker.walk_stage(stage.method_name, stage.factory).digests
-        alternatives = {key.component: digest for key, digest in digests.items()}
-        for key, digest in state.digests.items():
-            if (alternative := alternatives.get(key.component, digest)) != digest:
-                state.digests[key] = f"{digest} {alternative}"
-    return state
+    roots = filter(None, [*stage.root_directories, *site.getsitepackages(), hub_directory])
+    return _StateWalker(roots, volatile_names).walk_stage(stage.method_name, stage.factory)
 
 
 def compute_class_digest(cls: type) -> str:
@@ -120,17 +109,8 @@ def compute_class_digest(cls: type) -> str:
 
 
 class _StateWalker(ProgramHasher):
-    def __init__(
-        self,
-        roots: Iterable[str],
-        volatile_names: Collection[str] = (),
-        *,
-        omits_unused_code: bool = False,
-    ) -> None:
+    def __init__(self, roots: Iterable[str], volatile_names: Collection[str] = ()) -> None:
         super().__init__(roots)
-        # Whether a function imports a module of which it cannot run all functions.
-        self.has_unused_code = False
-        self._omits_unused_code = omits_unused_code
         self._volatile_names = volatile_names
         self._pending: deque[_Entry] = deque()
         self._entry = _Entry("", None)
@@ -425,14 +405,7 @@ class _StateWalker(ProgramHasher):
             if find_local_module(vars(module)):
                 description += self._add_value(module.__name__, sys.modules, module)
         imported_names += sorted(module_names)
-        used_digests = (
-            compute_used_digests(node, imported_names) if node and not module_names else None
-        )
-        self.has_unused_code |= used_digests is not None
-        description.append(
-            (self._omits_unused_code and used_digests)
-            or compute_source_digests(imported_names, is_portable=True)
-        )
+        description.append(compute_source_digests(imported_names, is_portable=True))
         description += self._add_imports(node, package) if node else []
         # A module that the client has not imported may read those that it has.
         for source, source_package in read_imported_files(imported_names, sys.modules):
