@@ -46,3 +46,15 @@ lowered the rows computed per committed row from 1.015-1.035 to 1.007-1.012.
 
 `weekly` has one worker and shows no cost. The archive's jobs took 32 to 54 s for 7 to 18 recordings, so their start, their end and the seed dominate, and the medians of 0.72 and 0.71 settle nothing.
 Its worst run and its bytes suggest a cost of the first job's comparison, in which each worker decodes one recording again. That was [traced later](bugs/check-latency-and-cost.md).
+
+## After the progress deadline, and the votes of all of a first job's workers
+
+0f2602d against c4b4703, alternately, with the same three new seeds. `weekly` ran on 16 cores of an idle EPYC, and beside it `benchmarks.archive --workers 3 --minutes-per-core 6 --mean-minutes 4`. No run had a violation.
+
+| | 0f2602d | c4b4703 |
+|---|---|---|
+| `weekly`, efficiency | 0.939, 0.960, 0.956 | 0.956, 0.956, 0.956 |
+| Archive, efficiency | 0.679, 0.655, 0.763 | 0.703, 0.719, 0.693 |
+| Archive, bytes read per byte stored | 1.27, 1.41, 1.17 | 1.20, 1.23, 1.25 |
+
+Neither shows a cost. The archive's jobs take 34 to 39 s, so their start and end dominate. Neither has `max_concurrency`, several jobs or empty outputs, whose [costs](bugs/first-commit-only-voter.md) are [elsewhere](bugs/first-commit-empty-outputs.md).
