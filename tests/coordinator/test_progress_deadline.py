@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from headrace.coordinator.attribution.deadline import MAX_ATTEMPT_COUNT, STUCK_ATTEMPT_COUNT
 from headrace.coordinator.attribution.evidence import StageEvidence
@@ -177,3 +178,35 @@ def test_job_stops_if_its_only_input_fails_at_another_row_each_time():
         cluster.report_failure("a", 0, row_key=row_key, success_age_s=0.0)
 
     assert cluster.get_status().has_ended
+
+
+def test_first_job_awaits_an_input_whose_rows_stay_between_fused_stages():
+    cluster = start_cluster(41, "a")
+    cluster.request_lease("a", 41)
+
+    while cluster.time_s < 2 * OUTAGE_TIMEOUT_S and not cluster.get_status().has_ended:
+        cluster.request_lease("a", 41)
+        for position in cluster.held["a"] - BitMap([40]):
+            cluster.report_failure("a", position, row_key=0)
+        cluster.advance_time(5, step_s=5)
+        report = StageReport(StageCounters(return_count=int(cluster.time_s)))
+        cluster.send_heartbeat("a", stages=[report] * len(STAGES))
+
+    assert not cluster.get_status().has_ended
+
+
+def test_two_short_outages_do_not_stop_a_first_job_with_a_long_input():
+    def fail_at_row(row_key, **fields):
+        fields |= {"error_type": "ConnectionError", "may_be_outage": True, "row_key": row_key}
+        return lambda cluster: cluster.fail_held_inputs("a", **fields)
+
+    cluster = start_cluster(1, "a")
+    repeat_attempts(cluster, fail_at_row(0), 1, 8)
+    repeat_attempts(cluster, lambda _: None, 10, 630)
+    repeat_attempts(cluster, fail_at_row(630, success_age_s=1), 1, 1)
+    repeat_attempts(cluster, fail_at_row(0), 1, 8)
+
+    repeat_attempts(cluster, lambda _: None, 10, 690)
+    cluster.report_bundle("a", [0])
+
+    assert cluster.get_status().state == "succeeded"

@@ -147,7 +147,9 @@ class FailurePolicy:
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
         deadline = self._context.deadline
-        deadline.record_row_count(worker_id, sum(i.counters.output_rows for i in heartbeat.stages))
+        # Only `return_count` has the rows that pass between fused stages.
+        counters = [stage.counters for stage in heartbeat.stages]
+        deadline.record_row_count(worker_id, sum(i.output_rows + i.return_count for i in counters))
         if heartbeat.is_writer_stalled or heartbeat.unreachable_worker_ids:
             deadline.record_cluster_fault()
         indexes = dict(enumerate(heartbeat.stalled_stage_indexes))

@@ -127,7 +127,9 @@ class StageRounds:
 
     @property
     def is_down(self) -> bool:
-        """Whether the circuit has been open for `OUTAGE_TIMEOUT_S`."""
+        """Whether the circuit has been open for `OUTAGE_TIMEOUT_S`, and would stay open."""
+        if self._has_moved and not self.inputs.canaries.outputs:
+            return False  # The next check makes it half-open.
         return self._context.deadline.served_s >= self._open_served_s + OUTAGE_TIMEOUT_S
 
     @property
