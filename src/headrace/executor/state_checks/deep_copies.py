@@ -47,8 +47,9 @@ def _list_local_methods(cls: type) -> list[FunctionType]:
         getattr(member, "fget", None) or getattr(member, "__func__", member)
         for base in cls.__mro__
         if "<locals>" in base.__qualname__
-        for member in vars(base).values()
+        for name, member in vars(base).items()
         if isinstance(member, FunctionType | property | classmethod | staticmethod)
+        and name != "__annotate_func__"  # From Python 3.14 on, annotations are a closure.
     ]
     # Generated methods, such as those of a dataclass, have closures without state.
     prefixes = tuple(f"{base.__qualname__}." for base in cls.__mro__)
