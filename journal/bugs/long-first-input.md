@@ -10,3 +10,6 @@
 **Cost.** A first job whose probes fail at varying rows stops only after 20 failures of one input, as it did if its attempts were short.
 
 **Tests.** `test_first_job_awaits_an_input_whose_rows_stay_between_fused_stages` and `test_two_short_outages_do_not_stop_a_first_job_with_a_long_input`
+
+**Open.** If an executor's first call has failed, a second process computes its next valid input again, and no row is emitted meanwhile (`tests/known_issues/test_first_call_check.py`).
+Ending that check at the first row was not built: it would miss a stage whose first call fails after some rows in every process, and valid inputs would get entries.

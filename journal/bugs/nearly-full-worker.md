@@ -49,3 +49,15 @@ An input that needs an eighth of the budget still fails, so that it cannot fail 
 The test's case of 40 MiB after inputs of 36, with 38 free, now expects that entry.
 
 **Open.** Before any input has finished, a worker has nothing to compare with. If its first input does not fit and needs under 1/8 of the budget, it reports that the stages do not fit.
+One such input before 30 that fit got its entry in one run, and three failed the job. `test_oversized_first_input_excludes_no_worker` is expected to fail.
+
+**Failed attempt.** Without progress, every input that needed 32 MiB got the entry. The job with three then succeeded, but so did one in which no input fitted, with 12 entries and no rows.
+An entry for memory needs no canary, so a worker that is too small would reject a whole manifest. The coordinator would have to withhold such entries until that budget has had an output, which was not built.
+
+## An ordered model in a long pipeline
+
+Of 5,064 simulated jobs with an ordered stage, six gave a valid input a memory entry. In each, a call needed 130 MiB of 512, in a pipeline of six stages whose ordered one had a slot. All six seeds fail at 0f2602db too.
+One such input with rows of 20 MiB suffices, without any fault, and 72 variants of it have the same outcomes in both versions. Without the slot it finishes.
+The likely cause is that a started input keeps the executors around its ordered stage, whose heaps then add up. No fix was tried. See `tests/known_issues/test_budget_edge.py`.
+
+Four other jobs violated the simulator's check of order. In each, its executor ran the next segment of an attempt that it had just failed. `RowRunner` skips such a segment.
