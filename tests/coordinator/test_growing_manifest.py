@@ -455,3 +455,38 @@ def test_types_are_checked_early_only_if_the_other_objects_conflict_too(
     run_until_end(cluster, process_inputs)
 
     assert input_counts[0] < 2 * MIN_EARLY_CHECK_COUNT if is_early else input_counts == [5000]
+
+
+def run_with_slow_failures(invalid_count, failure_s, worker_ids):
+    """Scans end at once. Inputs of the first `invalid_count` of 400 objects take `failure_s`."""
+    cluster, due_times_s = GrowingHarness([1] * 400, worker_ids), {}
+
+    def process_inputs(worker_id, positions):
+        invalid = BitMap(item for item in positions if cluster.origins[item][0] < invalid_count)
+        for position in invalid:
+            due_s = due_times_s.setdefault((worker_id, position), cluster.time_s + failure_s)
+            if cluster.time_s >= due_s and position in cluster.held[worker_id]:
+                del due_times_s[worker_id, position]
+                cluster.report_failure(worker_id, position)
+        if valid := (positions - invalid) & cluster.held[worker_id]:
+            cluster.report_bundle(worker_id, valid)
+
+    run_until_end(cluster, process_inputs, worker_ids=worker_ids)
+    return cluster
+
+
+@pytest.mark.parametrize(("failure_s", "worker_ids"), [(0.5, "a"), (0.5, "ab"), (8, "a")])
+def test_broken_stage_is_reported_if_scans_end_before_its_inputs_fail(failure_s, worker_ids):
+    cluster = run_with_slow_failures(400, failure_s, worker_ids)
+
+    assert "has not succeeded for any input" in cluster.get_status().message
+    assert len(cluster.origins) <= 3 * SAMPLE_TASK_COUNT * RANGE_INPUT_COUNT
+
+
+@pytest.mark.parametrize(("failure_s", "worker_ids"), [(0.5, "a"), (0.5, "ab"), (8, "a")])
+def test_small_invalid_objects_are_not_probed_one_by_one(failure_s, worker_ids):
+    cluster = run_with_slow_failures(150, failure_s, worker_ids)
+
+    status = cluster.get_status()
+    assert (status.state, status.committed_count, status.error_count) == ("succeeded", 2500, 1500)
+    assert cluster.time_s < OUTAGE_TIMEOUT_S / 3

@@ -693,7 +693,10 @@ class StageRounds:
     def _select_sample(self) -> BitMap:
         """Return the inputs of the sample that have yet to be leased."""
         leases = self._context.leases
-        if leases.available_count <= _SAMPLE_COUNT:
+        # Leasing the last inputs of a growing manifest starts another scan, so they never run out.
+        # The fault of an unproven stage awaits a `SourceSample` of the other objects instead.
+        is_bounded = leases.is_open and not (self._is_proven or self._context.is_watching)
+        if leases.available_count <= (0 if is_bounded else _SAMPLE_COUNT):
             return leases.available.copy()
         self._sample = self._sample or leases.select_sample(_SAMPLE_COUNT)
         return self._sample & leases.available
