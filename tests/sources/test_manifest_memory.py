@@ -11,6 +11,7 @@ import pytest
 from deltalake import write_deltalake
 from pyroaring import BitMap
 
+from headrace.partitions import group_batches
 from headrace.protocol.messages.source import DeltaSource, ManifestSource
 from headrace.sources import block_decoder, block_spill
 from headrace.sources.block_decoder import BLOCK_BYTES, BlockDecoder
@@ -113,3 +114,20 @@ def test_delta_table_is_copied_in_bounded_batches(tmp_path):
     row_counts = [group.row_count for group in fragment.row_groups]
     assert sum(row_counts) == ROW_COUNT
     assert max(row_counts) * len(PROMPT) < 2 * BLOCK_BYTES
+
+
+def test_string_views_of_a_delta_scan_are_cast_before_their_size_is_read(tmp_path, monkeypatch):
+    """`RecordBatch.nbytes` raises for views with pyarrow 21 to 23."""
+    write_deltalake(tmp_path / "table", pa.table({"id": ["a"], "tags": [["b"]]}))
+    source = DeltaSource(uri=str(tmp_path / "table"), id_column="id")
+    batches = []
+
+    def record_batches(items, group_bytes):
+        batches.extend(items)
+        return group_batches(batches, group_bytes)
+
+    monkeypatch.setattr("headrace.sources.delta.group_batches", record_batches)
+    with closing(Spool(tmp_path)) as spool:
+        load_delta_table(source, spool)
+
+    assert [batch.schema.types for batch in batches] == [[pa.string(), pa.list_(pa.string())]]

@@ -84,7 +84,8 @@ def load_delta_table(source: DeltaSource, spool: Spool) -> list[Fragment]:
         # The scan returns nested strings as views, which pyarrow cannot write to Parquet.
         table_schema = pa.schema(table.schema())
         schema = pa.schema(map(table_schema.field, reader.schema.names))
-        tables = (rows.cast(schema) for rows in group_batches(reader, BLOCK_BYTES))
+        # The cast comes first, because `RecordBatch.nbytes` raises for views before pyarrow 24.
+        tables = group_batches((batch.cast(schema) for batch in reader), BLOCK_BYTES)
         batches = (batch for rows in prefetch_items(tables) for batch in rows.to_batches())
         file = spool_batches(spool, batches)
         return build_manifest_fragment(source.uri, file, columns)
