@@ -55,9 +55,20 @@ class TrafficCounter:
         return count_request, count_response
 
 
+_reservations: list[socket.socket] = []
+
+
 def find_free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+    """Return an address that the kernel assigns to no other socket while this process runs."""
+    return f"127.0.0.1:{reserve_port(0)}"
+
+
+def reserve_port(port: int) -> int:
+    """Bind it without listening. A server with SO_REUSEADDR can still bind it."""
+    _reservations.append(sock := socket.socket())
+    sock.bind(("127.0.0.1", port))  # Without the option, this fails for another reservation.
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return int(sock.getsockname()[1])
 
 
 @contextlib.contextmanager

@@ -10,3 +10,6 @@ Found by: CI at load averages of 100 to 120, and repeated runs.
 | `test_smoke_workload_has_no_violations` | Its job exceeded 50 s once, while other tests were pinned to the same cores. Not confirmed | None |
 | `test_retry_skips_the_units_that_a_slow_part_has_finished[1-1280]` | Once, [a starved model](surplus-executors-starve-a-model.md). In 1 of 24 runs at once on four cores, the stored parts were computed again after the restart. That did not recur in 96 runs, or in 36 later ones with six at once on two cores, and its cause is unknown | None for the second |
 | `test_rows_stay_whole_and_ordered_under_random_faults` | It failed 4 of 5 runs at load averages above 90, and none of CI. On one shared core or a third of one, 8 of 8 runs exceeded a timeout, without a wrong row. A trace showed steady progress, with the async stage as the limit: each of its 34,000 calls opened the log, which waits for a starved supervisor | It opens the log once. Such a variant passed on one core, beside a run of the original that timed out |
+
+A local cluster once reached another cluster's process on its reserved port, which only an explicit bind can cause. That process was not identified. Programs outside CI were starting clusters on the machine, and some of them release their ports first.
+Three tests and the benchmarks also released a port before they used it. They now keep it reserved.

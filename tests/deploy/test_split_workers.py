@@ -13,6 +13,7 @@ import psutil
 import pytest
 
 import headrace as hr
+from benchmarks.harness.network import reserve_port
 from headrace.client.split import PARENT_MEMORY_BYTES
 from headrace.protocol.transport.address import parse_address
 from headrace.units import GIB
@@ -61,12 +62,8 @@ def is_running(process):
 def find_port_pair():
     """Return a free port whose successor is free too."""
     while True:
-        with socket.socket() as first, socket.socket() as second:
-            first.bind(("127.0.0.1", 0))
-            port = first.getsockname()[1]
-            with contextlib.suppress(OSError, OverflowError):
-                second.bind(("127.0.0.1", port + 1))
-                return port
+        with contextlib.suppress(OSError, OverflowError):
+            return reserve_port(reserve_port(0) + 1) - 1
 
 
 def report_device(row):
