@@ -123,11 +123,13 @@ def test_invalid_inputs_get_entries_while_the_newest_objects_exist(canary_stage)
 
 def test_held_input_does_not_stop_the_job_however_often_it_is_probed(monkeypatch):
     monkeypatch.setattr(deadline, "MAX_ATTEMPT_COUNT", 10)
+    monkeypatch.setattr(deadline, "STUCK_ATTEMPT_COUNT", 10)
     worker = InboxWorker()
 
-    worker.process_inputs(1, "ValueError", 100)
+    worker.process_inputs(1, "ValueError", 2 * OUTAGE_TIMEOUT_S)
 
     assert worker.call_count > 10
+    assert worker.cluster.get_status().state == "running"
 
 
 @pytest.mark.parametrize("committed_count", [0, 5])
