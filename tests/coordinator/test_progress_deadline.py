@@ -210,3 +210,34 @@ def test_two_short_outages_do_not_stop_a_first_job_with_a_long_input():
     cluster.report_bundle("a", [0])
 
     assert cluster.get_status().state == "succeeded"
+
+
+def test_restarts_during_an_outage_count_against_the_stage_and_not_the_input():
+    cluster = start_cluster(1, "a")
+    repeat_attempts(cluster, fail_at_same_row, 1, 4)
+
+    repeat_attempts(cluster, restart_input, 10, 2 * OUTAGE_TIMEOUT_S)
+    assert "has failed for every input for 600 s" in cluster.get_status().message
+
+
+def test_restarts_during_a_short_outage_do_not_stop_a_long_input_at_its_next_failure():
+    cluster = start_cluster(1, "a")
+    repeat_attempts(cluster, lambda _: fail_at_new_row(cluster, may_be_outage=True), 1, 1)
+    repeat_attempts(cluster, restart_input, 0.2, 8)
+    repeat_attempts(cluster, lambda _: None, 10, 630)
+
+    repeat_attempts(cluster, lambda _: fail_at_new_row(cluster, may_be_outage=True), 1, 1)
+    repeat_attempts(cluster, lambda _: None, 10, 60)
+
+    assert not cluster.get_status().has_ended
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart reports no row")
+def test_restart_of_a_long_probe_does_not_stop_a_first_job():
+    cluster = start_cluster(1, "a")
+    repeat_attempts(cluster, fail_at_same_row, 1, 8)
+    repeat_attempts(cluster, lambda _: None, 10, 630)
+
+    repeat_attempts(cluster, restart_input, 1, 2)
+
+    assert not cluster.get_status().has_ended

@@ -89,9 +89,12 @@ class FailurePolicy:
     def record_restarts(self, holder_id: str, input_ids: dict[int, str]) -> None:
         """Take the ids, by position, of the inputs whose attempts a worker has given up."""
         held = self._context.leases.get_positions(holder_id)
+        # An outage also restarts attempts, and `StageRounds.is_down` limits its duration.
+        is_outage = any(stage.breaker.state == "open" for stage in self._stages)
         for position, input_id in input_ids.items():
             if position in held:
-                self._context.deadline.record_restart(position, input_id, holder_id)
+                if not is_outage:
+                    self._context.deadline.record_restart(position, input_id, holder_id)
                 self._context.deadline.end_attempt(position)
 
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
