@@ -14,6 +14,7 @@ from headrace.media.validation.damage import DamageLog
 from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
 from tests.media.test_damaged_files import overwrite_near_packet
+from tests.media.test_iamf import SAMPLE_COUNT, count_samples, read_iamf_file
 from tests.media.test_image_structure import decode_image, encode_image
 from tests.media.test_output_order import encode_hevc, list_frames
 from tests.media.test_packet_counts import SEI_PAYLOAD, decode_rows, insert_units
@@ -225,3 +226,8 @@ def test_hevc_has_only_frames_of_its_source_after_256_removed_frames():
     with contextlib.suppress(MediaError):
         frames = list_frames(remove_ranges(original, "mp4", [(3.6, 14.2)]))
         assert all(frame.tobytes() in expected_frames for frame in frames.values())
+
+
+@pytest.mark.xfail(reason="FFmpeg does not mix the substreams", strict=True, raises=MediaError)
+def test_iamf_track_with_several_substreams_is_decoded():
+    assert count_samples(read_iamf_file("ambisonic")) == SAMPLE_COUNT

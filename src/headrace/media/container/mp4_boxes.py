@@ -36,6 +36,12 @@ def find_sample_boxes(file: BinaryIO, track_index: int) -> dict[bytes, BoxRange]
     return find_track_boxes(file, track_index, b"mdia", b"minf", b"stbl")
 
 
+def read_sample_format(file: BinaryIO, track_index: int) -> bytes | None:
+    """Return the type of the track's first sample entry."""
+    box_range = find_sample_boxes(file, track_index).get(b"stsd")
+    return read_at(file, box_range[0] + 12, 4) if box_range else None
+
+
 def read_composition_offsets(file: BinaryIO, box_range: BoxRange | None, sample_count: int) -> Any:
     """Return each sample's presentation time less its decoding time, which FFmpeg's index omits."""
     if box_range is None:

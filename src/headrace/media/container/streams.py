@@ -20,6 +20,7 @@ from headrace.libc import map_large_blocks
 from headrace.media.container.edit_lists import EditedTrack, build_edited_track, read_edits
 from headrace.media.container.files import open_view, preserve_offset
 from headrace.media.container.hidden_tracks import split_tracks
+from headrace.media.container.mp4_boxes import read_sample_format
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import measure_id3_tags, read_at, read_declared_size
 from headrace.media.validation.nut_index import NUT_SIGNATURE, measure_nut_trailer
@@ -104,6 +105,15 @@ class OpenStream:
                 return None
             with _open_container(file, _NO_PROBE_OPTIONS, "mov", ignore_editlist="1") as copy:
                 return build_edited_track(file, stream, copy.streams[stream.index], edits)
+
+    @property
+    def is_complete_iamf_track(self) -> bool:
+        """Whether the stream is the only substream of an IAMF track, and so has all channels."""
+        has_substreams = any(s.disposition & Disposition.dependent for s in self.container.streams)
+        if self.format_name != "mov" or self.stream.type != "audio" or has_substreams:
+            return False
+        with preserve_offset(self.file):
+            return read_sample_format(self.file, self.stream.index) == b"iamf"
 
     def follows_jump(self, packet_index: int) -> bool:
         """Return whether an edit continues elsewhere in the track with the packet at that index."""
