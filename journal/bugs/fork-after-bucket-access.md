@@ -18,3 +18,6 @@ complete, and the second would take bytes from the parent's socket. `deltalake` 
 **Tests.** `tests/storage/test_real_services.py`, `tests/storage/test_http_requests.py`
 
 `deltalake` panics in such a child. A panic is no `Exception`, so it ended a pool's worker and left the pool waiting. `read_delta` now raises a `ManifestError` that names the start methods which work (`tests/sources/test_delta_fork.py`).
+
+Catching the panic alone failed that test when freed memory was overwritten: the library first starts a thread, which can crash, also without Headrace. So a fork now records whether its parent has imported `deltalake` and has a Tokio thread, and `read_delta` then does not call it.
+A parent whose only such threads are those of `obstore` is refused needlessly.

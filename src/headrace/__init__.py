@@ -3,7 +3,8 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from headrace import random_state  # noqa: F401  It records the initial state of `random`.
+# They record forks, and the initial state of `random`.
+from headrace import delta_runtime, random_state  # noqa: F401
 from headrace.errors import (
     AuthenticationError,
     ConfigurationError,

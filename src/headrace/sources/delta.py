@@ -11,6 +11,7 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError, TableNotFoundError
 from msgspec.structs import replace
 
+from headrace import delta_runtime
 from headrace.partitions import group_batches
 from headrace.protocol.messages.source import DeltaSnapshot, DeltaSource, ManifestSource
 from headrace.sources.block_decoder import BLOCK_BYTES, UNBOUNDED_STEP_ROW_COUNT
@@ -27,6 +28,11 @@ from headrace.storage.store import get_delta_location, open_store
 from headrace.storage.threads import prefetch_items
 from headrace.storage.uri import is_object_store, join_uri
 from headrace.table.delta.actions import FORMAT_VERSION_PROPERTY
+
+_FORKED = (
+    "the deltalake library does not work in a fork of a process that has used it; "
+    "start this process with the multiprocessing method 'spawn' or 'forkserver'"
+)
 
 T = TypeVar("T")
 
@@ -171,16 +177,15 @@ def _read_table(source: DeltaSource, read: Callable[[DeltaTable], T]) -> T:
 def _open_table(source: DeltaSource) -> DeltaTable:
     url, options = get_delta_location(source.uri)
     snapshot = source.snapshot
+    if delta_runtime.is_inherited():
+        raise ValueError(_FORKED)
     try:
         table = DeltaTable(url, snapshot.version if snapshot else None, options)
     except BaseException as error:
         # A panic is no `Exception`, so it would end a pool's worker and leave the pool waiting.
         if "Forked process detected" not in str(error):
             raise
-        raise ValueError(
-            "the deltalake library does not work in a fork of a process that has used it; "
-            "start this process with the multiprocessing method 'spawn' or 'forkserver'"
-        ) from None
+        raise ValueError(_FORKED) from None  # Headrace was imported only after the fork.
     if snapshot and str(table.metadata().id) != snapshot.table_id:
         raise ValueError("the table was deleted and created again; submit the job again")
     return table
