@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 
@@ -20,7 +21,8 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
 
 def test_read_delta_in_a_fork_says_which_start_method_works(tmp_path):
     command = [sys.executable, "-c", SCRIPT, str(tmp_path / "table")]
+    environment = os.environ | {"MALLOC_PERTURB_": "38"}  # Freed memory is overwritten.
 
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
     assert "'spawn' or 'forkserver'" in result.stdout, result.stderr
