@@ -58,3 +58,5 @@ Its worst run and its bytes suggest a cost of the first job's comparison, in whi
 | Archive, bytes read per byte stored | 1.27, 1.41, 1.17 | 1.20, 1.23, 1.25 |
 
 Neither shows a cost. The archive's jobs take 34 to 39 s, so their start and end dominate. Neither has `max_concurrency`, several jobs or empty outputs, whose [costs](bugs/first-commit-only-voter.md) are [elsewhere](bugs/first-commit-empty-outputs.md).
+
+`dirty`, release ab58ba4 against f601a58 in the same way, had efficiencies of 0.456, 0.561 and 0.628 against 0.471, 0.619 and 0.614, and tails of 16, 10 and 10 s against 14, 6 and 11 s. The host was contended in the first three of those six runs.
