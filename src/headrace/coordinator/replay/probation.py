@@ -157,10 +157,11 @@ class Probation:
             self._voters.add_worker(spec, has_matched=True)
         self.record_match(probation_id)
 
-    def record_failed_check(self, worker_id: str) -> None:
+    def record_failed_check(self, worker_id: str, outage_end_s: float) -> None:
         """Until it has rows, the worker cannot be compared, so others confirm its empty outputs."""
         producer = self.workers[worker_id]
         producer.has_failed_check = self._is_due = True
+        producer.outage_end_s = outage_end_s
         self._changed_ids.add(producer.probation_id)
 
     def has_reported_rows(self, worker_id: str, start_s: float) -> bool:
@@ -417,17 +418,20 @@ class Probation:
 
     def _judge_empty_outputs(self, report: ReportBundle) -> Literal["release", "hold", "reject"]:
         """Release the bundle once most workers have found no rows either."""
-        bundle = report.bundle
+        bundle, voters = report.bundle, self._voters
+        producers = list(filter(None, map(self._producers.get, report.producer_ids)))
+        is_in_outage = any(self._context.time_s < item.outage_end_s for item in producers)
+        if is_in_outage and self._context.routes.list_unserved_indexes():
+            return "hold"
         check = self._empty_checks.get(bundle.bundle_id)
         if not (self._election or self._voters.awaits_voters(self._indexes)):
             if check is None:
-                producers = filter(None, map(self._producers.get, report.producer_ids))
                 check = self._empty_checks[bundle.bundle_id] = EmptyOutputCheck(
                     self._context,
                     bundle,
                     {producer.spec.worker_id for producer in producers},
                     self._build_election,
-                    self._voters.list_holder_ids,
+                    voters.list_holder_ids if self.is_undecided else voters.list_confirming_ids,
                 )
             check.advance(self._get_working_time)
             if check.disputed_positions and not self.is_undecided:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain, product
+from itertools import chain, filterfalse, product
 
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.replay.election import MAX_VOTER_COUNT
@@ -25,6 +25,8 @@ class Producer:
     # The stages of the user that it has had a share of, and so may have run.
     stage_indexes: set[int]
     has_failed_check: bool = False
+    # Until then, its check may have failed in an outage, so only admitted workers can stand in.
+    outage_end_s: float = -math.inf
 
 
 class Voters:
@@ -146,6 +148,11 @@ class Voters:
                 for key in membership.workers_by_stage[index]
                 if limits.may_get_share(key, index) and not limits.has_share(key, index)
             )
+
+    def list_confirming_ids(self, index: int) -> list[str]:
+        """Return the stage's holders that match the table, or all if none does."""
+        worker_ids = list(self.list_holder_ids(index))
+        return list(filterfalse(self._context.routes.is_candidate, worker_ids)) or worker_ids
 
     def list_holder_ids(self, index: int) -> Iterator[str]:
         limits, draining_ids = self._limits, self._membership.draining_by_stage[index]

@@ -30,7 +30,7 @@ from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import count_missing_votes
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol.messages.control import CHECKED_ROW_COUNT
-from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, Failure
+from headrace.protocol.messages.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.messages.job import WorkerSpec
 
 # A check whose first inputs differ runs more of them, to tell a difference from noise.
@@ -514,7 +514,8 @@ class WorkerChecks:
             candidate.may_be_outage = bool(failure and failure.may_be_outage)
             candidate.next_trial_s = time_s + MIN_OUTAGE_TIMEOUT_S
             if worker_id in self.probation.workers:
-                self.probation.record_failed_check(worker_id)
+                outage_s = OUTAGE_TIMEOUT_S * candidate.may_be_outage
+                self.probation.record_failed_check(worker_id, candidate.failure_s + outage_s)
             else:
                 self._finish_check(candidate, CheckResult(is_unmatched=True))
         elif is_first:

@@ -34,10 +34,22 @@ def _has_bound_state(value: FunctionType | BuiltinMethodType | type) -> bool:
     if isinstance(value, BuiltinMethodType):
         return not isinstance(value.__self__, ModuleType | type | None)
     if isinstance(value, type):
-        return any(map(_has_bound_state, _list_local_methods(value)))
+        return _has_local_attribute(value) or any(map(_has_bound_state, _list_local_methods(value)))
     defaults = [*(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values()]
     return bool(set(value.__code__.co_freevars) - {"__class__"}) or any(
         type(item) not in IMMUTABLE_TYPES for item in [*defaults, *vars(value).values()]
+    )
+
+
+def _has_local_attribute(cls: type) -> bool:
+    """Return whether a function has defined `cls` with a class attribute that may be mutable."""
+    return any(
+        type(member) not in IMMUTABLE_TYPES
+        and not (isinstance(member, cls) or hasattr(member, "__get__"))
+        for base in cls.__mro__
+        if "<locals>" in base.__qualname__
+        for name, member in vars(base).items()
+        if not name.endswith("_") and name != "_abc_impl"  # Those are the interpreter's.
     )
 
 

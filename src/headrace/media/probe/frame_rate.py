@@ -39,6 +39,8 @@ def measure_frame_rate(stream: Any) -> Any:
     if stream.container.format.flags & av.format.Flags.no_timestamps.value:
         return guessed_rate
     times_s = _read_packet_times(stream)
+    if not (times_s or stream.average_rate) and guessed_rate == 1 / stream.time_base:
+        return None  # Without a packet, FFmpeg guesses the rate of the clock.
     if len(times_s) < 2 or (span_s := max(times_s.values()) - min(times_s.values())) <= 0:
         return guessed_rate
     interval_count = max(times_s) - min(times_s)
