@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S, Failure
 from tests.coordinator.test_first_commit import OUTAGE, Cluster
 from tests.support.replay_harness import STORED_ROW
 
@@ -62,6 +62,10 @@ def test_empty_outputs_of_a_worker_that_cannot_run_the_sample_are_confirmed(
     cluster.compute_row = lambda _, position: OUTAGE if position in committed else row
 
     positions = cluster.finish_input(worker_id, row=None).bundle.positions
+    if not has_other_worker:
+        cluster.run_workers(OUTAGE_TIMEOUT_S - 10)
+        assert not positions <= cluster.table.outputs
+        cluster.run_workers(20)
     cluster.run_workers(10)
 
     assert (positions <= cluster.table.outputs) == (worker_id == "b")
@@ -125,3 +129,20 @@ def test_only_worker_commits_nothing_while_a_lent_worker_finishes_a_long_input()
     cluster.run_workers(150)
 
     assert not cluster.table.outputs
+
+
+@pytest.mark.parametrize("worker_ids", [["x"], ["x1", "x2"]])
+def test_differing_workers_confirm_no_empty_output_of_their_own_in_an_outage(worker_ids):
+    cluster = start_job_with_failing_checks(OUTAGE, worker_ids[0], has_other_worker=False)
+    for worker_id in worker_ids[1:]:
+        cluster.connect_worker(worker_id)
+    committed = cluster.table.outputs.copy()
+    cluster.compute_row = lambda _, position: OUTAGE if position in committed else None
+    cluster.run_workers(3)
+
+    cluster.finish_input(worker_ids[0], row=None)
+    cluster.run_workers(60)
+    del cluster.compute_row
+    cluster.run_workers(30)
+
+    assert cluster.table.outputs == committed
