@@ -13,6 +13,8 @@ Waiting while the stage's circuit is open was not built. A circuit opens only af
 
 An independent test of this fix found that a part without rows counted as output, and that a job never ended if the sample could not run and the remaining inputs had no rows.
 Such a worker's empty outputs are now [confirmed by others](first-commit-empty-outputs.md), as before a table's first row, and it stays on probation.
+A third test showed that a stage's only worker then confirmed itself during an outage: 240 of 320 rows remained. Only admitted workers now confirm.
+If a stage has none, and the error may be an outage, those outputs wait for up to 10 minutes. A job whose sample can never run again pays that wait.
 
 **Limit.** A second outage that starts between the worker's rows and its check still exempts it. So does the first one, for a worker that was on probation and had finished rows when it began.
 The coordinator then gets the same messages as from a healthy worker whose sample can never run again, which must commit. The file's last two tests differ only in values that nobody has seen.

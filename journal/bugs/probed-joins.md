@@ -23,3 +23,6 @@ That found all 20 joins of recordings of 20 and 240 s in four encodings. Of 24 s
 **Cost.** FFmpeg probes the first packets of interlaced H.264 in MP4 and Matroska, which had been described by the header alone.
 
 **Test.** `tests/media/test_probed_joins.py`.
+
+An independent test found that a regular interval of over 10 s counts as a jump, and that a DTS after a seek in MPEG-PS can be a frame early. Both give a null duration for one recording, and are not fixed.
+It also found `fps` = 90000, FFmpeg's guess from the time base, when the first frame lies beyond 5 MB. That is now null.

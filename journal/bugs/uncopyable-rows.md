@@ -28,3 +28,6 @@ Repeating such a call in the same process [has lost rows](recorded-then-failed.m
 **Cost.** One more traversal of such values, within the allowance for copies. A transient error at a row with a closure restarts its input, even if the closure is harmless.
 
 **Test.** `test_call_is_not_repeated_with_a_value_that_is_bound_to_a_file`
+
+A later test found a file as the class attribute of a local class, which now prevents the repetition too. A call that reads through a descriptor or a global still gets the next record when it is repeated.
+No copy can tell a descriptor from another integer. Restarting the input after every failed call would cure that, but a long input with frequent transient errors would then never end.

@@ -1,12 +1,14 @@
 """A failed call is repeated with its row as it was, or not at all."""
 
 import collections
+import contextlib
 import dataclasses
 import datetime
 import decimal
 import enum
 import functools
 import io
+import os
 import re
 import threading
 import types
@@ -102,6 +104,13 @@ def test_call_is_not_repeated_with_a_file_that_cannot_be_restored(tmp_path, mode
         call_after_failures(file, use_file, failure_count=1)
 
 
+def create_local_holder(file):
+    class Holder:
+        source = file
+
+    return Holder()
+
+
 def create_local_reader(file):
     class Reader:
         def read(self):
@@ -121,8 +130,19 @@ def create_local_reader(file):
         (lambda file: types.SimpleNamespace(read=file.read), lambda reader: reader.read(1)),
         (weakref.ref, lambda reference: reference().read(1)),
         (create_local_reader, lambda reader: reader.read()),
+        (create_local_holder, lambda holder: holder.source.read(1)),
     ],
-    ids=["closure", "default", "method", "list", "partial", "attribute", "weakref", "class"],
+    ids=[
+        "closure",
+        "default",
+        "method",
+        "list",
+        "partial",
+        "attribute",
+        "weakref",
+        "class",
+        "holder",
+    ],
 )
 def test_call_is_not_repeated_with_a_value_that_is_bound_to_a_file(
     tmp_path, create_value, use_value
@@ -133,6 +153,19 @@ def test_call_is_not_repeated_with_a_value_that_is_bound_to_a_file(
         assert not RowSnapshot({"value": create_value(file)}).is_independent
         with pytest.raises(ConnectionError):
             call_after_failures(create_value(file), use_value, failure_count=1)
+
+
+@pytest.mark.xfail(strict=True, reason="a descriptor is an integer", raises=AssertionError)
+def test_repeated_call_reads_the_same_bytes_of_a_descriptor(tmp_path):
+    (path := tmp_path / "file").write_text("data")
+    records = []
+
+    with path.open("rb", buffering=0) as file, contextlib.suppress(ConnectionError):
+        call_after_failures(
+            file.fileno(), lambda fd: records.append(os.read(fd, 1)), failure_count=1
+        )
+
+    assert set(records) == {b"d"}
 
 
 def test_values_of_local_classes_and_functions_without_state_are_copied():

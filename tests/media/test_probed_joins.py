@@ -1,9 +1,12 @@
 """`probe_media` gives no value that describes only one recording of a file, or its fields."""
 
 import functools
+from fractions import Fraction
+from types import SimpleNamespace
 
 import pytest
 
+from headrace.media.probe.frame_rate import measure_frame_rate
 from tests.media.test_probe import probe_file
 from tests.support.field_coding import encode_fields
 from tests.support.media_files import build_noise, copy_packets, encode_video
@@ -49,3 +52,19 @@ def test_two_field_pictures_count_as_one_frame(container_format, field_indices):
     data = encode_fields(100, lambda index: index % 25 in field_indices)
 
     assert probe_file(copy_packets(data, container_format, list))["fps"] == 25
+
+
+def test_frame_rate_is_not_that_of_the_clock_if_no_frame_is_read():
+    container = SimpleNamespace(format=SimpleNamespace(flags=0), demux=list)
+    rates = {"average_rate": None, "guessed_rate": 90_000, "time_base": Fraction(1, 90_000)}
+
+    assert measure_frame_rate(SimpleNamespace(container=container, **rates)) is None
+
+
+@pytest.mark.xfail(strict=True, reason="an interval counts as a jump", raises=AssertionError)
+def test_time_lapse_has_a_duration():
+    data = encode_video(
+        build_noise(10), container_format="mpegts", timestamps=range(0, 10 * 300, 300)
+    )
+
+    assert probe_file(data)["duration_s"] is not None
