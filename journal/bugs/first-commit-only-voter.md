@@ -23,10 +23,12 @@ With one of two shares, the job failed on a tie although four of five workers ag
 **Cost,** once for each table. With fewer shares than a majority of up to 7 workers, up to 3 more workers load the stage's model, one after another under `max_concurrency=1`, and the stage pauses meanwhile. A random column repeats those moves.
 A borrowed worker finishes its started inputs, and loads both jobs' models. That happens only with fewer than two workers for a job. If it takes over 120 s, the job commits unchecked.
 
-An independent test of this fix found two more bugs:
+An independent test of this fix found more bugs:
 
 - A borrowed worker first had the usual 4 s to finish. A series of small jobs on new tables then kept a job with inputs of 30 s from finishing any.
   That job now progresses, but each small job waits for the loan: 32 to 126 s instead of 4 s, and the first of three committed unchecked after the 120 s.
+- A further test showed that it still starved, because a returned worker was lent again during its check, and that the long drain delayed a job of higher priority by 200 s.
+  A job now lends again only after a commit, and a higher priority shortens the drain to 4 s.
 - In an ordered stage, a ballot waited behind all queued inputs, so the election timed out and every worker joined unchecked. A `ReorderQueue` now opens replays first.
 
 **Test.** `tests/coordinator/test_share_votes.py`, and the last two tests of `tests/faults/test_worker_check.py`.

@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+import sys
 from collections.abc import Iterable
 from functools import partial
 from typing import assert_never
@@ -498,6 +499,7 @@ class Coordinator:
         demands = [self._describe_demand(job, specs) for job in jobs]
         self._desired_workers.set_demands(demands)
         allocation, default_id = self._compute_allocation(jobs, demands, offers)
+        self._registry.expedite_loans(max(job.effective_priority for job in jobs))
         fair_allocation, allocation = allocation, self._borrow_voters(jobs, offers, allocation)
         served_ids = {item.job_id for item in demands if not item.max_worker_count}
         served_ids.update(allocation.values())
@@ -530,6 +532,8 @@ class Coordinator:
                 is_loan = fair_allocation.get(worker.spec.worker_id, job_id) != job_id
                 may_wait = is_loan and open_job.run and not open_job.run.has_disagreement
                 grace_s = LOAN_GRACE_S if may_wait else MOVE_GRACE_S
+                if may_wait and (lender := worker.open_job) and lender is not open_job:
+                    lender.job.loan_commit_count = sys.maxsize
                 self._registry.assign_worker(worker, open_job, self._time_s, grace_s)
 
     def _select_jobs(self, offers: list[WorkerOffer]) -> list[Job]:
@@ -620,11 +624,25 @@ class Coordinator:
         self, jobs: list[Job], offers: list[WorkerOffer], allocation: dict[str, str]
     ) -> dict[str, str]:
         """Only one job borrows at a time, because two majorities overlap."""
+        ids = {job.job_id for job in jobs if self._is_recovering_from_loan(job)}
         for job in sorted(jobs, key=lambda job: -job.effective_priority):
             open_job = self._open_jobs.get(job.job_id)
             if open_job and open_job.run and (counts := open_job.run.count_missing_voters()):
+                if not open_job.run.has_disagreement:
+                    offers = [offer for offer in offers if offer.job_id not in ids - {job.job_id}]
                 return borrow_voters(job.job_id, job.get_spec().stages, counts, offers, allocation)
         return allocation
+
+    def _is_recovering_from_loan(self, job: Job) -> bool:
+        """A returned worker must commit before the next loan, or a series of those starves it."""
+        if job.loan_commit_count is not None:
+            count = job.get_status(self._time_s).committed_count
+            open_job = self._open_jobs.get(job.job_id)
+            workers = open_job.workers.values() if open_job else ()
+            if not any(item.is_lent and item.is_moving for item in workers):
+                is_recovered = count > job.loan_commit_count
+                job.loan_commit_count = None if is_recovered else count
+        return job.loan_commit_count is not None
 
     def _list_oversize_runs(self, jobs: list[Job]) -> dict[str, Run]:
         """Return the runs whose remaining inputs are all oversized, by job id and precedence."""

@@ -60,6 +60,8 @@ class Worker:
     has_drained: bool = False
     # It was told to drain, and registers again afterwards.
     is_moving: bool = False
+    # Its move has `LOAN_GRACE_S`.
+    is_lent: bool = False
     idle_bytes: int = 0
     peak_bytes: int = 0
     # Why it can serve no job at all.
@@ -225,6 +227,15 @@ class WorkerRegistry:
             del current.workers[worker.spec.worker_id]  # `StartRun` replaces the provisional run.
         self._attach_worker(worker, open_job, time_s)
 
+    def expedite_loans(self, priority: int) -> None:
+        """End the long drains of lent workers whose jobs rank below `priority`."""
+        for worker in self.workers.values():
+            if worker.is_lent and worker.is_moving and worker.open_job and (run := worker.run):
+                worker.is_lent = worker.open_job.job.effective_priority >= priority
+                if not worker.is_lent:
+                    message = control.LeaveRun(run.run_id, MOVE_GRACE_S)
+                    self._outbox.send_message(worker.spec.worker_id, message)
+
     def start_run(self, open_job: OpenJob, time_s: float) -> None:
         """Add to the job's new run the workers that have its provisional run or reported it."""
         assert open_job.run is not None
@@ -328,7 +339,7 @@ class WorkerRegistry:
         worker_id, open_job = worker.spec.worker_id, worker.open_job
         has_run = open_job and worker_id not in open_job.job.exclusions
         if has_run and worker.run and not worker.is_moving:
-            worker.is_moving = True
+            worker.is_moving, worker.is_lent = True, grace_s > MOVE_GRACE_S
             self._outbox.send_message(worker_id, control.LeaveRun(worker.run.run_id, grace_s))
         return worker.is_moving
 

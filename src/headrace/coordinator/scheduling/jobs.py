@@ -107,6 +107,8 @@ class Job:
     is_recovered: bool = False
     recovery_end_s: float = 0.0
     reopen_count: int = 0
+    # Its committed inputs when the worker that it last lent had left. None while it may lend one.
+    loan_commit_count: int | None = None
     # By table index: how often a column's type was replaced, which also opens the tables again.
     retype_counts: Counter[int] = field(default_factory=Counter)
     # Why the job gets no worker, or "" if it does.
