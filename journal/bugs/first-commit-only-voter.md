@@ -21,14 +21,12 @@ With one of two shares, the job failed on a tie although four of five workers ag
 | Compare a draining holder before it exits | Not built. A draining worker gets no new assignment, so its share cannot be revoked |
 
 **Cost,** once for each table. With fewer shares than a majority of up to 7 workers, up to 3 more workers load the stage's model, one after another under `max_concurrency=1`, and the stage pauses meanwhile. A random column repeats those moves.
-A borrowed worker finishes its started inputs, and loads both jobs' models. That happens only with fewer than two workers for a job. If it takes over 120 s, the job commits unchecked.
+A borrowed worker repeats its unfinished inputs, and loads both jobs' models. That happens only with fewer than two workers for a job. If none comes within 120 s, the job commits unchecked.
 
 An independent test of this fix found more bugs:
 
-- A borrowed worker first had the usual 4 s to finish. A series of small jobs on new tables then kept a job with inputs of 30 s from finishing any.
-  That job now progresses, but each small job waits for the loan: 32 to 126 s instead of 4 s, and the first of three committed unchecked after the 120 s.
-- A further test showed that it still starved, because a returned worker was lent again during its check, and that the long drain delayed a job of higher priority by 200 s.
-  A job now lends again only after a commit, and a higher priority shortens the drain to 4 s.
+- A borrowed worker has the usual 4 s to finish. A series of small jobs on new tables then kept a job with inputs of 30 s from finishing any. A job now lends again only after a commit.
+  A drain of up to an hour was built first. Small jobs then took 32 to 126 s instead of 4 s, a job of higher priority waited for 200 s, and simultaneous first jobs awaited each other until they committed unchecked.
 - In an ordered stage, a ballot waited behind all queued inputs, so the election timed out and every worker joined unchecked. A `ReorderQueue` now opens replays first.
 
 **Test.** `tests/coordinator/test_share_votes.py`, and the last two tests of `tests/faults/test_worker_check.py`.

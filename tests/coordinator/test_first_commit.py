@@ -12,7 +12,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.replay.routes import RoutePlanner
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.jobs import HISTORY_SAVE_INTERVAL_S
-from headrace.coordinator.worker_registry import LOAN_GRACE_S, MOVE_GRACE_S
+from headrace.coordinator.worker_registry import MOVE_GRACE_S
 from headrace.protocol.messages import control
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.outcome import Bundle, pack_input_ids
@@ -842,20 +842,6 @@ def test_new_coordinator_takes_no_worker_for_alone_beside_draining_ones_that_hav
     assert not cluster.table.outputs
 
 
-def test_worker_that_is_lent_to_a_job_with_one_worker_finishes_its_inputs():
-    cluster = Cluster().start_first_job("x")
-    cluster.submit_job("other", table_uri="/other")
-    cluster.connect_worker("a")
-    cluster.run_workers(3)
-
-    cluster.finish_inputs("x")
-    cluster.run_workers(3)
-
-    [message] = cluster.take_messages("a", control.LeaveRun)
-    assert (message.run_id, message.grace_s) == ("other", LOAN_GRACE_S)
-    assert "a worker of another job" in cluster.get_status().message
-
-
 def start_loan():
     cluster = Cluster().start_first_job("x")
     cluster.submit_job("other", table_uri="/other")
@@ -863,17 +849,9 @@ def start_loan():
     cluster.run_workers(3)
     cluster.finish_inputs("x")
     cluster.run_workers(3)
-    assert cluster.take_messages("a", control.LeaveRun)
-    return cluster
-
-
-def test_job_with_a_higher_priority_ends_the_long_drain_of_a_lent_worker():
-    cluster = start_loan()
-
-    cluster.submit_job("urgent", table_uri="/urgent", priority=1)
-    cluster.run_workers(3)
-
     assert [item.grace_s for item in cluster.take_messages("a", control.LeaveRun)] == [MOVE_GRACE_S]
+    assert "a worker of another job" in cluster.get_status().message
+    return cluster
 
 
 def test_job_lends_no_further_worker_before_its_next_commit():

@@ -38,8 +38,6 @@ from headrace.coordinator.scheduling.jobs import (
 from headrace.coordinator.scheduling.membership import describe_unserved_stage
 from headrace.coordinator.scheduling.table_queues import build_table_queues, find_circular_wait
 from headrace.coordinator.worker_registry import (
-    LOAN_GRACE_S,
-    MOVE_GRACE_S,
     OpenJob,
     Worker,
     WorkerRegistry,
@@ -499,7 +497,6 @@ class Coordinator:
         demands = [self._describe_demand(job, specs) for job in jobs]
         self._desired_workers.set_demands(demands)
         allocation, default_id = self._compute_allocation(jobs, demands, offers)
-        self._registry.expedite_loans(max(job.effective_priority for job in jobs))
         fair_allocation, allocation = allocation, self._borrow_voters(jobs, offers, allocation)
         served_ids = {item.job_id for item in demands if not item.max_worker_count}
         served_ids.update(allocation.values())
@@ -530,11 +527,9 @@ class Coordinator:
                 is_due = worker.open_job is None and job_id in opened_ids
             if is_due:
                 is_loan = fair_allocation.get(worker.spec.worker_id, job_id) != job_id
-                may_wait = is_loan and open_job.run and not open_job.run.has_disagreement
-                grace_s = LOAN_GRACE_S if may_wait else MOVE_GRACE_S
-                if may_wait and (lender := worker.open_job) and lender is not open_job:
+                if is_loan and (lender := worker.open_job) and lender is not open_job:
                     lender.job.loan_commit_count = sys.maxsize
-                self._registry.assign_worker(worker, open_job, self._time_s, grace_s)
+                self._registry.assign_worker(worker, open_job, self._time_s)
 
     def _select_jobs(self, offers: list[WorkerOffer]) -> list[Job]:
         """Return the jobs that are next in all their tables, and note why each would wait."""
@@ -639,7 +634,7 @@ class Coordinator:
             count = job.get_status(self._time_s).committed_count
             open_job = self._open_jobs.get(job.job_id)
             workers = open_job.workers.values() if open_job else ()
-            if not any(item.is_lent and item.is_moving for item in workers):
+            if not any(item.is_moving for item in workers):
                 is_recovered = count > job.loan_commit_count
                 job.loan_commit_count = None if is_recovered else count
         return job.loan_commit_count is not None

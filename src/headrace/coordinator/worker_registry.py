@@ -22,8 +22,6 @@ from headrace.protocol.release import get_release
 
 # A worker that moves to another job finishes its running inputs for this long.
 MOVE_GRACE_S = 4.0
-# The same if it is only lent, which can recur before any of them would finish.
-LOAN_GRACE_S = 3600.0
 # A connection that closes after this long without a message has timed out, not been reset.
 SILENCE_THRESHOLD_S = 3.0
 # A worker has finished its inputs this long after it reported them, and may then serve other jobs.
@@ -60,8 +58,6 @@ class Worker:
     has_drained: bool = False
     # It was told to drain, and registers again afterwards.
     is_moving: bool = False
-    # Its move has `LOAN_GRACE_S`.
-    is_lent: bool = False
     idle_bytes: int = 0
     peak_bytes: int = 0
     # Why it can serve no job at all.
@@ -215,26 +211,15 @@ class WorkerRegistry:
             if open_job.run and open_job.run.run_id == report.run_id:
                 open_job.run.agreement.handle_survey_report(worker.spec.worker_id, report)
 
-    def assign_worker(
-        self, worker: Worker, open_job: OpenJob, time_s: float, grace_s: float = MOVE_GRACE_S
-    ) -> None:
+    def assign_worker(self, worker: Worker, open_job: OpenJob, time_s: float) -> None:
         """Have an available worker serve `open_job`. One that serves another job drains first."""
-        if worker.open_job is open_job or self._is_terminating or self._start_move(worker, grace_s):
+        if worker.open_job is open_job or self._is_terminating or self._start_move(worker):
             return
         if (current := worker.open_job) and current.run:
             self._detach_worker(worker, "excluded", time_s, is_silent=False)
         elif current:
             del current.workers[worker.spec.worker_id]  # `StartRun` replaces the provisional run.
         self._attach_worker(worker, open_job, time_s)
-
-    def expedite_loans(self, priority: int) -> None:
-        """End the long drains of lent workers whose jobs rank below `priority`."""
-        for worker in self.workers.values():
-            if worker.is_lent and worker.is_moving and worker.open_job and (run := worker.run):
-                worker.is_lent = worker.open_job.job.effective_priority >= priority
-                if not worker.is_lent:
-                    message = control.LeaveRun(run.run_id, MOVE_GRACE_S)
-                    self._outbox.send_message(worker.spec.worker_id, message)
 
     def start_run(self, open_job: OpenJob, time_s: float) -> None:
         """Add to the job's new run the workers that have its provisional run or reported it."""
@@ -334,13 +319,13 @@ class WorkerRegistry:
         """Return whether any open job has excluded the worker."""
         return any(worker_id in item.job.exclusions for item in self._open_jobs.values())
 
-    def _start_move(self, worker: Worker, grace_s: float = MOVE_GRACE_S) -> bool:
+    def _start_move(self, worker: Worker) -> bool:
         """Have a worker that has a run drain it. Return whether it will register again."""
         worker_id, open_job = worker.spec.worker_id, worker.open_job
         has_run = open_job and worker_id not in open_job.job.exclusions
         if has_run and worker.run and not worker.is_moving:
-            worker.is_moving, worker.is_lent = True, grace_s > MOVE_GRACE_S
-            self._outbox.send_message(worker_id, control.LeaveRun(worker.run.run_id, grace_s))
+            worker.is_moving = True
+            self._outbox.send_message(worker_id, control.LeaveRun(worker.run.run_id, MOVE_GRACE_S))
         return worker.is_moving
 
     def _record_departure(self, spec: WorkerSpec, time_s: float) -> None:
