@@ -12,6 +12,9 @@ class ConfigurationError(HeadraceError):
 class ManifestError(HeadraceError):
     """The manifest is missing, unreadable, ambiguous or inconsistent."""
 
+    # A file is missing or forbidden, which a lost mount or expired credentials also cause.
+    may_be_outage = False
+
 
 class StageOutputError(HeadraceError):
     """A row has a value or a column that the next stage or the table cannot accept."""

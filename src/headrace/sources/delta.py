@@ -15,7 +15,7 @@ from headrace import delta_runtime
 from headrace.partitions import group_batches
 from headrace.protocol.messages.source import DeltaSnapshot, DeltaSource, ManifestSource
 from headrace.sources.block_decoder import BLOCK_BYTES, UNBOUNDED_STEP_ROW_COUNT
-from headrace.sources.failures import translate_errors
+from headrace.sources.failures import MissingSourceError, translate_errors
 from headrace.sources.fragments import ExternalFile, Fragment, read_footer, spool_batches
 from headrace.sources.hive import Partition
 from headrace.sources.listing import map_files
@@ -160,7 +160,8 @@ def _read_table(source: DeltaSource, read: Callable[[DeltaTable], T]) -> T:
         try:
             return read(_open_table(source))
         except TableNotFoundError:
-            raise ValueError("there is no Delta table; read_manifest reads Parquet files") from None
+            reason = "there is no Delta table; read_manifest reads Parquet files"
+            raise MissingSourceError(reason) from None
         except (DeltaError, OSError, pa.ArrowException) as error:
             text = _CAUSE_SEPARATOR.sub(": ", str(error)).strip()
             # Only the text of an error shows a failed request, and a bucket throttles by prefix.

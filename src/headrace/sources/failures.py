@@ -21,6 +21,10 @@ _READ_ERRORS = (
 )
 
 
+class MissingSourceError(ValueError):
+    """A pattern matches no file, or a directory has no table."""
+
+
 @contextmanager
 def translate_errors(uri: str) -> Iterator[None]:
     """Raise any failure to read or parse `uri` as a `ManifestError` that names it."""
@@ -29,4 +33,15 @@ def translate_errors(uri: str) -> Iterator[None]:
     except _READ_ERRORS as error:
         # The original exception is not chained, because its message may hold a signed URL.
         prefix = f"cannot read {redact_text(uri)}: "
-        raise ManifestError(prefix + redact_text(str(error)).removeprefix(prefix)) from None
+        failure = ManifestError(prefix + redact_text(str(error)).removeprefix(prefix))
+        failure.may_be_outage = _may_be_outage(error)
+        raise failure from None
+
+
+def _may_be_outage(error: Exception) -> bool:
+    if isinstance(error, StorageError):
+        return not error.is_exhausted
+    # The `OSError` of pyarrow or gzip for corrupt content has no `errno`.
+    return isinstance(error, MissingSourceError) or (
+        isinstance(error, OSError) and error.errno is not None
+    )

@@ -14,7 +14,7 @@ from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
 from headrace.errors import StorageError
-from headrace.sources.failures import translate_errors
+from headrace.sources.failures import MissingSourceError, translate_errors
 from headrace.sources.versions import (
     ListedFile,
     ObjectVersion,
@@ -56,7 +56,7 @@ def expand_pattern(
         is_shard: The caller opens every tar file, so those in braces need no serial lookup.
 
     Raises:
-        ValueError: No file matches `pattern`, or a brace expansion names a missing file.
+        MissingSourceError: No file matches `pattern`, or a brace expansion names a missing file.
     """
     is_empty = True
     for file in _iterate_matches(pattern, lookup_version, is_shard):
@@ -64,7 +64,8 @@ def expand_pattern(
         yield file
     if is_empty:
         is_glob = _has_wildcard(pattern)
-        raise ValueError("no file matches" if is_glob else "no such file, or an empty directory")
+        reason = "no file matches" if is_glob else "no such file, or an empty directory"
+        raise MissingSourceError(reason)
 
 
 def list_files(

@@ -5,11 +5,13 @@ from collections.abc import Iterator
 import pyarrow as pa
 from msgspec.structs import replace
 
+from headrace.errors import TableError
 from headrace.protocol.messages.source import ResultSource
 from headrace.sources.columns import VERSION_COLUMN, KeyColumns
-from headrace.sources.failures import translate_errors
+from headrace.sources.failures import MissingSourceError, translate_errors
 from headrace.sources.fragments import Fragment, read_footer, spool_batches
 from headrace.sources.spool import Spool
+from headrace.table.delta.layout import LOG_DIRECTORY
 from headrace.table.delta.table_store import TableStore
 from headrace.table.reading.data_files import build_file_schema
 from headrace.table.reading.output_listing import OutputListing, pin_outputs
@@ -33,7 +35,13 @@ def load_results(source: ResultSource, spool: Spool) -> Fragment:
     snapshot = source.snapshot or pin_results(source).snapshot
     assert snapshot is not None
     with translate_errors(source.uri):
-        listing = OutputListing(TableStore(source.uri), snapshot)
+        store = TableStore(source.uri)
+        try:
+            listing = OutputListing(store, snapshot)
+        except TableError as error:
+            if store.list_names(LOG_DIRECTORY):
+                raise
+            raise MissingSourceError(str(error)) from None
         file = spool_batches(spool, _iterate_references(listing))
     return Fragment(
         name=source.uri,

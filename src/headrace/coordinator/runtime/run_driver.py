@@ -33,14 +33,15 @@ from headrace.coordinator.runtime.comparison_cache import ComparisonCache
 from headrace.coordinator.runtime.input_store import InputStore
 from headrace.coordinator.runtime.threads import SerialThread, ThreadPool, run_on_new_thread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
-from headrace.errors import FencedError, HeadraceError
+from headrace.errors import FencedError, HeadraceError, ManifestError
 from headrace.protocol.messages.admission import Admission
 from headrace.protocol.messages.control import GrantLease, ReturnInputs
+from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S
 from headrace.protocol.messages.job import InputRecord, JobSpec
 from headrace.protocol.messages.parts import PartId
 from headrace.protocol.messages.source import ManifestSource
 from headrace.protocol.truncation import omit_long_uri
-from headrace.storage.failures import retry_while_unavailable
+from headrace.storage.failures import StoreUnavailableError, retry_while_unavailable
 from headrace.storage.uri import redact_text
 from headrace.table.commit.job_order import TableBusyError
 from headrace.table.commit.job_result import JobEndedError, check_no_result
@@ -133,17 +134,29 @@ class RunDriver:
 
         def open_storage() -> "RunStorage":
             self._check_unfinished()
-            self._storage = import_storage_class()(
-                self._job_id,
-                spec,
-                self._stop,
-                admission,
-                is_recovered=is_recovered,
-                input_store=self._input_store,
-            )
+            try:
+                self._storage = import_storage_class()(
+                    self._job_id,
+                    spec,
+                    self._stop,
+                    admission,
+                    is_recovered=is_recovered,
+                    input_store=self._input_store,
+                )
+            except ManifestError as error:
+                # The job's workers would wait as long for a lost mount or for valid credentials.
+                if is_recovered and error.may_be_outage:
+                    raise StoreUnavailableError(str(error)) from None
+                raise
             return self._storage
 
-        if not (storage := await self._run_operation(self._table_threads[0], open_storage)):
+        open_with_retries = partial(
+            retry_while_unavailable,
+            open_storage,
+            timeout_s=OUTAGE_TIMEOUT_S if is_recovered else 0.0,
+            stop=self._stop,
+        )
+        if not (storage := await self._run_operation(self._table_threads[0], open_with_retries)):
             return
         # No table gets a commit for this manifest unless all have accepted the job.
         await self._run_on_tables(lambda i: storage.open_table(i, self.worker_pools[i].run_tasks))
