@@ -26,3 +26,12 @@ That exception was added later, because `key,url,h,w` below real paths swapped v
 A first file of single rows that look like the titles above is skipped.
 
 **Tests.** `test_single_file_that_resembles_joined_files_is_read` and the later ones in `tests/sources/test_manifest_layouts.py`.
+
+## Columns that are renamed to numbers
+
+`id,2024` below `id,2023`, and pandas's `id,0` below `id,label`, became inputs, and the rows after them got the first header's names. A line without a second word was always a row.
+It is now judged like any other if it spells the key's name as the header does and has the same empty cells. A number resembles a name without letters only if it has its length, so `id,281` below `id,2023` stays a row.
+Omitting the spelling would refuse `Word,12` in a list of lowercase words below `word,count`.
+
+`id,0` below `id,count` and `anna,7` stays a row. Those are the bytes of a valid word list, as `id,Region` below `id,name` and `en,English` has the shapes of a valid list of languages.
+The cost is that a real input with the id `id` and only numbers is refused among keys of another shape. The tests are the last two in `tests/sources/test_manifest_layouts.py`.

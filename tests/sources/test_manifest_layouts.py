@@ -374,3 +374,37 @@ def test_later_header_is_refused_although_a_key_resembles_its_name(tmp_path, key
 
     with pytest.raises(ManifestError, match="row 5 is a header with other columns"):
         read_rows(tmp_path, {"m.csv": f"id,label\n{rows}id,{name}\nz,{value}\n"})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,label\nanna,cat\nid,0\nbo,dog\n",
+        "id,2023\nanna,7\nid,2024\nbo,5\n",
+        "id,width\nclip1,640\nid,0\nclip2,5\n",
+        ",id,width\n0,clip1,640\n,id,0\n0,clip2,5\n",
+        *(
+            build_xfail_param(text, reason="it looks like a row", raises=pytest.fail.Exception)
+            for text in [
+                "id,count\nanna,7\nid,0\nbo,5\n",
+                "id,name\nen,English\nid,Region\nfr,EU\n",
+            ]
+        ),
+    ],
+)
+def test_later_header_that_renames_only_other_columns_is_refused(tmp_path, text):
+    with pytest.raises(ManifestError, match="row 3 is a header with other columns"):
+        read_rows(tmp_path, {"m.csv": text})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,count\nthe,9\nid,5\n",
+        "id,count\nthe,9\nID,5\n",
+        "id,2023\nde,84\nid,281\n",
+        "id,label\nclip1,cat\nid,\n",
+    ],
+)
+def test_id_that_equals_its_column_name_is_read_beside_numbers(tmp_path, text):
+    assert len(read_rows(tmp_path, {"m.csv": text})) == 2

@@ -53,7 +53,7 @@ class ColumnShapes:
 
         return (
             2 * sum(map(has_similar_keys, rows)) > len(rows)
-            and any(shape != _get_shape(self._names[index]) for index, shape in shapes.items())
+            and not all(_resembles_name(cells[index], self._names[index]) for index in shapes)
             and all(any(_get_shape(row[i]) == shape for row in rows) for i, shape in shapes.items())
         )
 
@@ -93,6 +93,12 @@ def find_cited_host(cells: Sequence[str]) -> str | None:
     if not (match and label[0].isupper() and _WORDS_PATTERN.fullmatch(label.removesuffix(":"))):
         return None
     return match[1] if PurePosixPath(match[2] or "").suffix in _DOCUMENT_SUFFIXES else None
+
+
+def _resembles_name(cell: str, name: str) -> bool:
+    """Names without a letter, such as years or indexes, also have about one length."""
+    has_letter = any(map(str.isalpha, name))
+    return _get_shape(cell) == _get_shape(name) and (has_letter or len(cell.strip()) == len(name))
 
 
 def _get_shape(cell: str) -> _Shape:

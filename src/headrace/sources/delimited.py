@@ -336,7 +336,8 @@ def _is_repeated_header(
     """Raise ValueError for what may be a header with other columns.
 
     A single name is a value if it is in another column, as the language code "id" is, or if the
-    row has no other word, unless the other values of the columns show otherwise.
+    row has no other word and differs from the header in the name's spelling or in its empty
+    cells, unless the other values of the columns show otherwise.
     """
     expected_names, names = (list(map(normalize_name, row)) for row in (header.names, cells))
     all_names = set(filter(None, expected_names))
@@ -351,11 +352,13 @@ def _is_repeated_header(
         )
     else:
         key_indexes = [expected_names.index(name) for name in key_names]
-        is_header = (
-            any(names[index] == expected_names[index] for index in key_indexes)
-            and sum(any(map(str.isalpha, name)) for name in names) > 1
-            and not shapes.is_row(cells, key_indexes)
-        )
+        if sum(any(map(str.isalpha, name)) for name in names) > 1:
+            has_key_name = any(names[index] == expected_names[index] for index in key_indexes)
+        else:  # Columns can be named by years, and pandas numbers those without a name.
+            has_key_name = list(map(bool, names)) == list(map(bool, expected_names)) and any(
+                cells[index].strip() == header.names[index] for index in key_indexes
+            )
+        is_header = has_key_name and not shapes.is_row(cells, key_indexes)
     if is_header or shapes.is_header(cells, row_number - header.line_index - 2):
         raise _build_header_error(row_number, header)
     return False
