@@ -17,7 +17,15 @@ If the host name of a cloud's own endpoint does not exist, the region or account
 
 `obstore` hides whether a proxy has answered 403 or 502, so the client asks a plain HTTP proxy once more itself.
 
-**What stays an outage.** A TLS server that resets a plain request looks like one that restarts.
-The name of a custom endpoint may exist only once its container runs. The notice of the outage now names that cause.
+**A TLS server that closes a plain connection** looked like one that restarts, so a bucket's endpoint with `http://` for `https://` waited without limit. If an endpoint has never responded and closes connections,
+the client now starts a TLS handshake with it, at most every 2 s. A certificate shows the wrong scheme, which is named after 20 s, since some servers accept both protocols at one port.
+Behind a proxy, and for the URL of an input, it stays an outage. A redirect loop on Azure or Google was reported as an outage too, but each client names it for 301, 302, 307 and 308 until the endpoint has given another response.
+
+**What stays open.**
+
+| Fault | Why |
+|---|---|
+| The name of a custom endpoint does not exist, and the job waits | A typo gets the same answer as a container that has not started, and a job must outlast that. The status names the cause |
+| One `ExpiredToken` excludes a worker for 30 s | A token from the environment never becomes valid again, and the response is the same. Retrying would keep the worker's inputs from the others, and delay that message in every command. It was not built |
 
 **Test.** `tests/storage/test_permanent_failures.py`.

@@ -1,11 +1,12 @@
 """Each client names an endpoint that can never work, and does not wait for it as for an outage."""
 
-from contextlib import ExitStack, closing
+import socket
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
 from headrace.errors import ManifestError, StorageError
-from headrace.storage.backends import bucket, http_failures
+from headrace.storage.backends import bucket, http_failures, scheme_probe
 from headrace.storage.backends.obstore_module import load_obstore
 from headrace.storage.failures import (
     Backoff,
@@ -199,3 +200,72 @@ def test_proxy_that_forbids_the_endpoint_differs_from_an_outage(
 
     with pytest.raises((StoreAccessError, ManifestError, AssertionError), match=reason):
         access_bucket(uri, operation)
+
+
+@pytest.mark.parametrize(("uri", "operation"), BUCKET_CLIENTS)
+@pytest.mark.parametrize("has_tls", [True, False])
+def test_tls_server_that_closes_a_plain_connection_differs_from_an_outage(
+    set_endpoint, monkeypatch, tmp_path, uri, operation, has_tls
+):
+    context, _ = create_tls_context(tmp_path)
+
+    class Server(LoopbackServer):
+        def finish_request(self, request, client_address):
+            with suppress(OSError):
+                context.wrap_socket(request, server_side=True).close() if has_tls else None
+
+    def check_failure(backoff, error):
+        if isinstance(error, UnexpectedResponseError):
+            raise StoreAccessError(str(error))
+        assert has_tls, "it counts as an outage"
+        return 0.01
+
+    monkeypatch.setattr(Backoff, "record_failure", check_failure)
+    monkeypatch.setattr(scheme_probe, "_PROBE_INTERVAL_S", 0.0)
+    reason = "needs the scheme https" if has_tls else "counts as an outage"
+
+    with closing(Server(None)) as server:
+        set_endpoint(server.endpoint)
+        with pytest.raises((StoreAccessError, ManifestError, AssertionError), match=reason):
+            access_bucket(uri, operation)
+
+
+@pytest.mark.parametrize(("uri", "operation"), BUCKET_CLIENTS)
+@pytest.mark.parametrize("status", [301, 302, 307, 308])
+def test_redirect_loop_is_named(start_http_server, set_endpoint, uri, operation, status):
+    def redirect_request(request):
+        request.send_body(b"", status, {"Location": request.path, "Connection": "close"})
+
+    set_endpoint(start_http_server(redirect_request))
+
+    with pytest.raises((StorageError, ManifestError), match=f"redirects|HTTP {status}"):
+        access_bucket(uri, operation)
+
+
+@pytest.mark.xfail(reason="the name may exist later", raises=AssertionError, strict=True)
+def test_custom_endpoint_whose_name_does_not_exist_ends_the_wait(set_endpoint, monkeypatch):
+    def fail_lookup(*arguments, **options):
+        raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
+
+    def check_failure(backoff, error):
+        assert isinstance(error, UnexpectedResponseError), "it counts as an outage"
+        raise StoreAccessError(str(error))
+
+    monkeypatch.setattr(socket, "getaddrinfo", fail_lookup)
+    monkeypatch.setattr(Backoff, "record_failure", check_failure)
+    monkeypatch.setenv("no_proxy", "localhost")
+    set_endpoint("http://localhost:1")
+
+    with pytest.raises(StoreAccessError):
+        access_bucket("s3://bucket", "bytes")
+
+
+@pytest.mark.xfail(reason="it rarely becomes valid again", raises=StoreAccessError, strict=True)
+def test_token_that_is_expired_for_one_request_is_no_fault_of_the_worker(
+    start_http_server, set_endpoint, monkeypatch
+):
+    responses = iter([(build_error("ExpiredToken"), 400), (b"data", 200)])
+    monkeypatch.setattr(Backoff, "record_failure", lambda backoff, error: 0.0)
+    set_endpoint(start_http_server(lambda request: request.send_body(*next(responses))))
+
+    access_bucket("s3://bucket", "bytes")

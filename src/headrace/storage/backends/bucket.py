@@ -24,6 +24,7 @@ from headrace.storage.backends.cloud_options import (
     CREDENTIAL_HINTS,
     build_container_url,
     check_cloud_options,
+    get_endpoint,
     has_own_endpoint,
     needs_oauth_token,
     read_cloud_options,
@@ -42,6 +43,7 @@ from headrace.storage.backends.redirects import (
     is_blocked_redirect,
 )
 from headrace.storage.backends.responses import WrongRegionError
+from headrace.storage.backends.scheme_probe import SchemeProbe
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
     CredentialsUnavailableError,
@@ -110,6 +112,9 @@ class Bucket:
         # The service has reported a missing object with an error code.
         self._has_not_found_code = False
         self._last_found_key = ""
+        self._variable_prefix = {"s3": "AWS", "gs": "GOOGLE", "az": "AZURE"}[self.cloud]
+        endpoint = read_gcs_url() if self.cloud == "gs" else get_endpoint(options)
+        self._scheme_probe = SchemeProbe(endpoint, self._variable_prefix)
         self._refusal_count = 0  # That of the origin proxy at the last `check_foreign_error`.
         # The response timeout of each key whose last request exceeded its timeout.
         self._timeouts_s: dict[str, float] = {}
@@ -234,7 +239,15 @@ class Bucket:
                     yield response
         except StorageError as error:
             self.record_failure(error)
-            raise
+            raise self.explain_closed_connection(error) from None
+
+    def explain_closed_connection(self, error: StorageError, debug_text: str = "") -> StorageError:
+        """Return `error`, or a finite one if the endpoint has a wrong scheme. This can block."""
+        may_be_wrong = type(error) is StoreUnavailableError and not self._has_responded
+        if may_be_wrong and self._scheme_probe.needs_https(debug_text or str(error)):
+            # Some servers accept both protocols at one port, so the request is still repeated.
+            return UnexpectedResponseError(f"{error}: the endpoint needs the scheme https")
+        return error
 
     def record_failure(self, error: StorageError) -> None:
         if isinstance(error, WrongRegionError) and error.region:
@@ -352,13 +365,12 @@ class Bucket:
     ) -> StorageError:
         """Return `error` with its cause, which `obstore` has only in `debug_text`."""
         if not (failure := classify_connection_failure(debug_text)):
-            return error
+            return self.explain_closed_connection(error, debug_text)
         if not self._has_responded:
             if failure is FAILED_TUNNEL and (match := re.search(r"https://[^/\s,]+", debug_text)):
                 from headrace.storage.backends.http_client import probe_tunnel
 
-                prefix = {"s3": "AWS", "gs": "GOOGLE", "az": "AZURE"}[self.cloud]
-                failure = probe_tunnel(match[0], prefix) or failure
+                failure = probe_tunnel(match[0], self._variable_prefix) or failure
             message = f"cannot {action} {self.uri}/{key}: {failure.reason}"
             if failure.is_permanent:
                 return StoreAccessError(message)

@@ -67,14 +67,14 @@ def read_cloud_options(uri: str) -> dict[str, str]:
         case _:
             authority = uri.partition("://")[2].partition("/")[0]
             options = _read_azure_options(account_host=authority.partition("@")[2])
-    if _get_endpoint(options).startswith("http://"):
+    if get_endpoint(options).startswith("http://"):
         options["allow_http"] = "true"
     return options
 
 
 def check_cloud_options(uri: str, options: dict[str, str]) -> None:
     """Raise `StoreAccessError` for a value with which `obstore` would panic in each request."""
-    endpoint = read_gcs_url() if get_cloud(uri) == "gs" else _get_endpoint(options)
+    endpoint = read_gcs_url() if get_cloud(uri) == "gs" else get_endpoint(options)
     if endpoint and not (parse_origin(endpoint) and _PRINTABLE_PATTERN.fullmatch(endpoint)):
         raise StoreAccessError(
             f"invalid configuration for {uri}: the endpoint {redact_text(endpoint)!r} is no valid "
@@ -89,11 +89,11 @@ def check_cloud_options(uri: str, options: dict[str, str]) -> None:
 
 def has_own_endpoint(uri: str, options: dict[str, str]) -> bool:
     """Return whether the host of `uri` is not one that the cloud's region or account determines."""
-    endpoint = _get_endpoint(options)
+    endpoint = get_endpoint(options)
     return get_cloud(uri) == "gs" or bool(endpoint and ".blob.core." not in endpoint)
 
 
-def _get_endpoint(options: dict[str, str]) -> str:
+def get_endpoint(options: dict[str, str]) -> str:
     return options.get("aws_endpoint", options.get("azure_storage_endpoint", ""))
 
 

@@ -21,6 +21,7 @@ from headrace.storage.backends.http_failures import (
     HostUnavailableError,
     build_read_error,
     extend_socket_timeout,
+    get_host_health,
     get_content_encoding,
     translate_transport_error,
 )
@@ -172,6 +173,9 @@ class Downloader:
             failure = _translate_client_error(error, uri)
         if bucket:
             bucket.record_failure(failure)
+            if type(failure) is StoreUnavailableError and not get_host_health(uri).success_count:
+                explanation = self._pool.submit(bucket.explain_closed_connection, failure)
+                failure = await asyncio.wrap_future(explanation)
         raise failure
 
     def _locate_object(self, uri: str) -> "tuple[Bucket, str]":
