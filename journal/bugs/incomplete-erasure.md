@@ -20,4 +20,15 @@
 |---|---|
 | Deleted rows, for Delta readers of such a copy | Its log and files equal those of a backup from before the deletion, and they read nothing else |
 | Objects stored under another table URI, or by 187154c | A moved table equals a copy whose original still names them, and the old names are shared by all tables. [Deleting them](stored-files-remain.md) left committed rows without their objects |
-| Deleted ids, in the index and in shard indexes | Not attempted. It needs an index whose archives can be rewritten, and copies repeat deletions from these ids |
+| Deleted ids, in the index and in shard indexes | Derived tables and copies repeat deletions from these ids. See below |
+
+**Attempt to erase a deleted id.** A prototype took over the table after a vacuum, wrote all archives again with a placeholder for the id, committed them and pruned the old ones.
+No object of the table had the id any more, and `verify` passed. But the id is the only record of the deletion:
+
+| Reader | With the id | After its erasure |
+|---|---|---|
+| The listing of `read_results` | Withdraws the input, so a derived table deletes its rows | Withdraws only the placeholder, so the derived rows would stay for ever |
+| The first job on a copy whose log predates the deletion | Deletes the rows | Keeps them, and `verify` reports them as another program's |
+
+That would keep a deleted input's values to erase its id, and a table cannot know when its last derived table has run. A digest in place of the id would serve both readers,
+but it changes the table format, and an id that a reader can test can also be [guessed](guessable-digests.md).

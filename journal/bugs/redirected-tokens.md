@@ -31,6 +31,8 @@ machine, they took 57 s with static keys, 83 s with a role's token, and 224 s be
 **Listings.** After a refusal, a listing now follows the redirect with the client that globs use. Its URL is presigned, and a gateway that keeps the query would pass the token on, as it did for a glob.
 So a listing refuses a location that repeats the token. If the target answers with no listing, as a status page does, the error is still the redirect.
 
+The test that no listing reaches the target was therefore replaced by one that no token does, in the path or any header. A review against the guarantee confirmed that: it covers passwords and tokens, and not requests.
+
 **`read_delta` stays refused.** `deltalake` sends its own requests, and the relay cannot edit them inside TLS. It can only let the token reach the other origin, or refuse.
 That refusal looked like an outage if listings were not redirected, so the job waited without limit. It now fails after 20 s and names the redirect.
 

@@ -13,5 +13,6 @@ The message says to submit the unfinished jobs again, which resumes them from th
 a replaced record would still lose that job silently.
 
 **Cost.** None. A copy with an older index is an older backup, and lacks the jobs that were submitted later.
+Their records cannot be adopted: that copy has the same objects as the state of a coordinator that was killed, or superseded, after it wrote a record and before an index confirmed it.
 
 **Tests.** `test_copy_without_an_index_is_refused_and_keeps_its_records` and `test_interrupted_first_takeover_reports_no_missing_index` in `tests/coordinator/test_state.py`.
