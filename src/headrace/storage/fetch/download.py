@@ -21,8 +21,8 @@ from headrace.storage.backends.http_failures import (
     HostUnavailableError,
     build_read_error,
     extend_socket_timeout,
-    get_host_health,
     get_content_encoding,
+    get_host_health,
     translate_transport_error,
 )
 from headrace.storage.backends.request_chain import RequestChain
