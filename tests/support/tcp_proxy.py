@@ -32,6 +32,7 @@ class TcpProxy:
     def __init__(self, target_address, outbound, inbound):
         self._target = parse_address(target_address)
         self._outbound, self._inbound = outbound, inbound
+        self._clients = []
         self._listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
         self.address = format_address(*self._listener.getsockname())
         _start_thread(self._accept_connections)
@@ -39,12 +40,18 @@ class TcpProxy:
     def close(self):
         self._listener.shutdown(socket.SHUT_RDWR)
 
+    def reset_connections(self):
+        while self._clients:
+            with suppress(OSError):
+                self._clients.pop().shutdown(socket.SHUT_RDWR)
+
     def _accept_connections(self):
         with self._listener, suppress(OSError):
             while True:
                 _start_thread(self._serve_connection, self._listener.accept()[0])
 
     def _serve_connection(self, client):
+        self._clients.append(client)
         with client, suppress(OSError):
             self._outbound.wait_until_open()
             with socket.create_connection(self._target) as server:

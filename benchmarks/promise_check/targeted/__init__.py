@@ -1,0 +1,1 @@
+"""Checks that arrange one trigger or one group of promises, which random faults do not reach."""
