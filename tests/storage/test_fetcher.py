@@ -197,6 +197,18 @@ def test_refusal_is_an_error_without_secrets(fetcher, start_http_server, status,
     assert "secret" not in str(error)
 
 
+def test_non_ascii_password_is_sent_as_utf8(fetcher, start_http_server):
+    headers = []
+
+    def handle_request(request):
+        headers.append(request.headers["Authorization"])
+        request.send_body(b"data")
+
+    fetch_all(fetcher, [start_http_server(handle_request).replace("//", "//a:%C3%A9@") + "/clip"])
+
+    assert headers == ["Basic YTrDqQ=="]
+
+
 def send_short_body(request):
     request.send_body(b"da", headers={"Content-Length": 4})
     request.close_connection = True

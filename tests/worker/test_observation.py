@@ -20,6 +20,7 @@ REPOSITORY = "/data/hub/models--owner--name"
         ("/dev/shm/encoder.pt", [], False),
         (f"{REPOSITORY}/snapshots/0123/model.safetensors", [], False),
         (f"{REPOSITORY}/refs/main", [], True),
+        ("/models/.cache/huggingface/download/model.safetensors.metadata", ["/models"], True),
         ("/project/stages.py", [], False),
         ("/project/.env", [], True),
         ("/opt/cuda/libcudart.so.12", [], True),
@@ -35,6 +36,14 @@ REPOSITORY = "/data/hub/models--owner--name"
 )
 def test_exempt_files(path, named_paths, expected):
     assert Exemptions(list_exempt_paths("/scratch"), named_paths).is_exempt(path) == expected
+
+
+def test_telemetry_under_xdg_cache_home_is_exempt(monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", "/data/cache")
+    exemptions = Exemptions(list_exempt_paths("/scratch"), [])
+
+    assert exemptions.is_exempt("/data/cache/Microsoft/DeveloperTools/deviceid")
+    assert not exemptions.is_exempt("/data/cache/encoder.pt")
 
 
 @pytest.mark.parametrize(
