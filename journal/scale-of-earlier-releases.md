@@ -1,6 +1,6 @@
 # Runs of earlier releases on many machines
 
-These figures stood in [the manual](../docs/internals/scale.md), which has the workloads and the definitions. Each names its commit, and none was repeated after the fixes in [three-thousand-real-workers.md](three-thousand-real-workers.md).
+These figures stood in [the manual](../docs/internals/scale.md), which has the definitions. Each names its commit, and none was repeated after the fixes in [three-thousand-real-workers.md](three-thousand-real-workers.md).
 
 ## The weekly job's rate on 300 machines
 
@@ -83,3 +83,18 @@ passes through tunnels that use the machines' cores, with a round trip of 2 ms o
 differ by up to a factor of 2 between machines.
 
 The first commit took 14 to 21 s, because all workers fill their queues from the store at once. The runs wrote 100 rows per clip, and the 2 GB of distinct clips fit in the store's page cache.
+
+## Workloads
+
+| Workload | Blob | Frames per clip | Model |
+|---|---|---|---|
+| `studio` | Log-normal, 2 MB on average and up to 33 MB, fetched from the store | 1 to 3,000 of 960×540, about 100 on average: an expansion of 1 to 500, log-uniform | 1 slot that sleeps, 1.62 clips/s; 512 floats per row |
+| `small-clips` | 25 KB, fetched from the store | 8 to 256 of 160×90, log-uniform | 2 slots that sleep, 60 frames/s each; 64 floats per row |
+| `generated-clips` | The same, generated on the worker | The same | The same |
+| `tiny-clips` | 2.5 KB, generated on the worker | 8 to 256 of 32×18 | 1 slot that sleeps, 7 frames/s; 8 floats per row |
+| `leaking-decoder` | As `small-clips`; the decoder retains 4 MB per clip | The same | The same |
+| `large-clips` | 5 MB, generated on the worker | 72 to 724 of 1280×720 | Slots that use a core, 100 frames/s each |
+| `trivial` | None | One row per input | None |
+
+Each input is one of 1,024 distinct clips (256 large ones), chosen by a hash of its id and a new seed
+for each run.
