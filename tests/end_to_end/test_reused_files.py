@@ -1,5 +1,6 @@
 """A stage that overwrites a file which a queued row names."""
 
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 
@@ -80,5 +81,43 @@ def test_harmless_writes_are_accepted(tmp_path, variant):
     rows = hr.from_items([0]).flat_map(write_rows).map(read_row, max_concurrency=1)
 
     status = rows.write_delta(tmp_path / "table").run(memory="768MiB", cpus=1)
+
+    assert (status.row_count, status.error_count) == (ROW_COUNT, 0)
+
+
+def run_shell(command, *arguments):
+    return subprocess.check_output(["sh", "-c", command, *map(str, arguments)], text=True)
+
+
+def build_shell_pipeline(directory, write_command, read_command='cat "$0"'):
+    def write_frames(_row):
+        for index in range(ROW_COUNT):
+            run_shell(write_command, directory / "frame", index)
+            yield {"path": str(directory / "frame")}
+
+    def read_row(row):
+        return {"text": run_shell(read_command, row["path"])} if read_command else read_frame(row)
+
+    rows = hr.from_items([0]).flat_map(write_frames)
+    return rows.map(read_row, max_concurrency=1).write_delta(directory / "table")
+
+
+@pytest.mark.parametrize("read_command", ['cat "$0"', ""], ids=["subprocess", "python"])
+def test_reading_a_file_that_a_subprocess_reuses_fails_the_job(tmp_path, read_command):
+    pipeline = build_shell_pipeline(tmp_path, 'cd "${0%/*}"; echo $1 > frame', read_command)
+
+    with pytest.raises(hr.JobFailedError, match="Write one file per row"):
+        pipeline.run(memory="768MiB", cpus=1, memory_enforcement="gate")
+
+
+@pytest.mark.parametrize(
+    ("write_command", "read_command"),
+    [('echo $1 >> "$0"', 'cat "$0"'), ('echo $1 > "$0"', "true")],
+    ids=["appended", "unread"],
+)
+def test_harmless_writes_of_a_subprocess_are_accepted(tmp_path, write_command, read_command):
+    status = build_shell_pipeline(tmp_path, write_command, read_command).run(
+        memory="768MiB", cpus=1
+    )
 
     assert (status.row_count, status.error_count) == (ROW_COUNT, 0)

@@ -8,6 +8,7 @@ from headrace.executor.failures.retries import RetryBudget, start_generator
 from headrace.executor.state_checks.reused_files import ReusedFileGuard
 from headrace.protocol.messages.executor import RunTask
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.truncated_paths import TRUNCATED_PATHS_BYTES, TruncatedPaths
 
 
 def create_guard(directory, *stage_names):
@@ -61,3 +62,16 @@ def test_generator_of_a_restarted_input_does_not_run_ahead_of_a_file_that_it_yie
     rows = start_generator(write_frames, budget, lambda: None, {})
 
     assert [row["path"].read_text() for row in rows] == ["a", "b", "c"]
+
+
+def test_truncation_by_a_subprocess_counts_once_and_only_for_its_path(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    paths = TruncatedPaths(memoryview(bytearray(TRUNCATED_PATHS_BYTES)))
+    guard = ReusedFileGuard(tmp_path / "markers", [], lambda: "write", lambda _: None, paths)
+    row = {"path": "frame", "other_path": "other/frame", "text": "\ud800"}
+
+    paths.add_path(os.path.abspath("frame"))
+
+    assert guard.list_written_paths(row) == ["frame"]
+    guard.record_output(row, "x", 1)
+    assert guard.list_written_paths(row) == []

@@ -11,8 +11,10 @@ from functools import partial
 from typing import NamedTuple
 
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.truncated_paths import TRUNCATED_PATHS_BYTES, TruncatedPaths
 
-STATUS_CELL_BYTES = 128
+_STATUS_BYTES = 128
+STATUS_CELL_BYTES = _STATUS_BYTES + TRUNCATED_PATHS_BYTES
 
 # Values of `ExecutorStatus.activity` other than an index into the executor's stages.
 IDLE = 0xFFFF
@@ -28,7 +30,7 @@ UNKNOWN_ATTEMPT = -1
 
 _ACTIVITY_BITS = 16
 _STAGE_WAITS, _WRITER_WAITS = 1, 2
-# The cell ends with one byte per stage. In a longer chain of fused stages, several share one.
+# The status ends with one byte per stage. In a longer chain of fused stages, several share one.
 _RETURN_FLAG_COUNT = 16
 
 
@@ -57,8 +59,9 @@ class ExecutorStatus(NamedTuple):
 
 class StatusCell:
     def __init__(self, memory: memoryview, offset: int) -> None:
-        self._words = memory[offset : offset + STATUS_CELL_BYTES].cast("q")
-        end = offset + STATUS_CELL_BYTES
+        end = offset + _STATUS_BYTES
+        self._words = memory[offset:end].cast("q")
+        self.truncated_paths = TruncatedPaths(memory[end : offset + STATUS_CELL_BYTES])
         self._return_flags = memory[end - _RETURN_FLAG_COUNT : end]
         self._step = 0
         # A decoder calls this for each row, so it avoids the cost of a Python frame.
@@ -130,6 +133,7 @@ class StatusCell:
     def clear(self) -> None:
         self._words[5] = self._words[6] = self._words[7] = self._words[9] = 0
         self._return_flags[:] = bytes(_RETURN_FLAG_COUNT)
+        self.truncated_paths.clear()
         self.set_row_index(None)
         self.set_running_rows(0, 0)
         self.set_awaits_store(False)

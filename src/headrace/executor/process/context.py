@@ -24,6 +24,7 @@ from headrace.executor.failures.retries import RetryBudget
 from headrace.executor.failures.tracebacks import format_message, format_traceback
 from headrace.executor.process.allocator import retain_large_blocks, return_large_blocks
 from headrace.executor.process.observation import ImportObserver
+from headrace.executor.state_checks.file_markers import get_marker_directory
 from headrace.executor.state_checks.isolation import split_record
 from headrace.executor.state_checks.reused_files import ReusedFileGuard
 from headrace.libc import release_free_memory
@@ -101,11 +102,13 @@ class ExecutorContext:
         config = self._inbox.popleft()
         assert isinstance(config, Configure)
         self.config: Configure = config
+        self.status = StatusCell(self.memory, config.status_offset)
         self.reused_files = ReusedFileGuard(
-            Path(config.module_directory).parent / "reused-files",
+            get_marker_directory(config),
             config.stages,
             lambda: self.stage_name,
             lambda e: self.channel.send(ExecutorFault(sanitize_text(str(e)), is_permanent=True)),
+            self.status.truncated_paths,
         )
         self.retry_budget = RetryBudget(
             config.budget_bytes // _COPY_BUDGET_DIVISOR,
@@ -115,7 +118,6 @@ class ExecutorContext:
         )
         self._cpu_s = self._flush_s = 0.0
         self._failure_count = 0
-        self.status = StatusCell(self.memory, config.status_offset)
         self.history = CallHistory(
             len(config.stages), set_failed_attempt=self.status.set_failed_attempt
         )

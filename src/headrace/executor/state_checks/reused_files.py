@@ -5,8 +5,6 @@ leaves a marker in the run's directory, and the reading one stops the job.
 """
 
 import contextlib
-import hashlib
-import json
 import os
 import stat
 import sys
@@ -19,7 +17,9 @@ from typing import Any, NamedTuple
 from headrace.batch.columns import Row
 from headrace.errors import StageContractError
 from headrace.executor.process.observation import open_unobserved
+from headrace.executor.state_checks.file_markers import FileMarkers
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.truncated_paths import TruncatedPaths
 from headrace.units import KIB
 
 _MAX_PATH_COUNT = 4096
@@ -37,11 +37,12 @@ class _Content(NamedTuple):
 
 
 class ReusedFileGuard:
-    """Sees the opens of Python code.
+    """Sees the opens of Python code. Under the gate, `ReusedFileMonitor` sees all others.
 
     Args:
         marker_directory: Shared by the executors of a run. It exists only once there is a marker.
         report_error: Gets each error before it is raised in a stage, which may catch it.
+        truncated_paths: What that monitor has seen.
     """
 
     def __init__(
@@ -50,8 +51,10 @@ class ReusedFileGuard:
         stages: Sequence[StageSpec],
         get_stage_name: Callable[[], str],
         report_error: Callable[[StageContractError], None],
+        truncated_paths: TruncatedPaths | None = None,
     ) -> None:
-        self._marker_directory = str(marker_directory)
+        self._markers = FileMarkers(marker_directory)
+        self._truncated_paths = truncated_paths
         self._stage_names = [stage.name for stage in stages]
         self._get_stage_name = get_stage_name
         self._report_error = report_error
@@ -59,7 +62,7 @@ class ReusedFileGuard:
         self._written_paths: OrderedDict[str, None] = OrderedDict()
         # By absolute path: the file as it was when a row last left with its name.
         self._contents: OrderedDict[str, _Content] = OrderedDict()
-        self._markers: set[tuple[str, int]] = set()
+        self._marked_paths: set[tuple[str, int]] = set()
 
     def install_audit_hook(self) -> None:
         def observe_event(event: str, arguments: tuple[Any, ...]) -> None:
@@ -76,15 +79,18 @@ class ReusedFileGuard:
             self._check_read(path)
 
     def list_written_paths(self, row: Row) -> list[str]:
-        """Return the values of `row` that name a file which this process has just written."""
-        if not self._written_paths or type(row) is not dict:
+        """Return the values of `row` that name a file which this executor has just written."""
+        if not (self._written_paths or self._truncated_paths) or type(row) is not dict:
             return []
-        texts = (str(value) for value in row.values() if isinstance(value, str | PurePath))
-        return [t for t in texts if len(t) <= _MAX_PATH_LENGTH and t in self._written_paths]
+        texts = [str(value) for value in row.values() if isinstance(value, str | PurePath)]
+        texts = [text for text in texts if len(text) <= _MAX_PATH_LENGTH]
+        for text in filter(self._truncated_paths.take_path, texts) if self._truncated_paths else ():
+            _store_newest(self._written_paths, text, None)
+        return [text for text in texts if text in self._written_paths]
 
     def record_output(self, row: Row, input_id: str, attempt_id: int, stage_count: int = 0) -> None:
         """Note that `row` leaves for a queue, after the first `stage_count` stages or else all."""
-        for text in self.list_written_paths(row) if self._written_paths else ():
+        for text in self.list_written_paths(row):
             self._written_paths.pop(text, None)
             with contextlib.suppress(OSError):  # The stage has deleted it.
                 path = os.path.abspath(text)
@@ -96,38 +102,18 @@ class ReusedFileGuard:
                     self._mark_path(path, stage_count or len(self._stage_names))
 
     def _mark_path(self, path: str, stage_count: int) -> None:
-        """Each line of a marker has the stages that have read the file in time."""
-        marker_count = sum(count == stage_count for _, count in self._markers)
-        if marker_count < _MAX_MARKER_COUNT and (path, stage_count) not in self._markers:
-            self._markers.add((path, stage_count))
-            os.makedirs(self._marker_directory, exist_ok=True)
-            with open(self._get_marker_path(path), "a") as file:
-                file.write(json.dumps(self._stage_names[:stage_count]) + "\n")
+        marker_count = sum(count == stage_count for _, count in self._marked_paths)
+        if marker_count < _MAX_MARKER_COUNT and (path, stage_count) not in self._marked_paths:
+            self._marked_paths.add((path, stage_count))
+            self._markers.add_marker(path, self._stage_names[:stage_count])
 
     def _check_read(self, path: str) -> None:
-        if not os.access(self._marker_directory, os.F_OK):
-            return
-        try:
-            marker_path = self._get_marker_path(os.path.abspath(path))
-            if not os.access(marker_path, os.F_OK):
-                return
-            *lines, _ = Path(marker_path).read_text().split("\n")
-        except OSError:
-            return
-        reader_name = self._get_stage_name()
-        for names in map(json.loads, lines):
-            if reader_name not in names:
-                error = StageContractError(
-                    f"stage {reader_name!r} reads {path}, which {' or '.join(map(repr, names))} "
-                    "overwrites while earlier rows that name it may still be queued, so rows can "
-                    "get the content of later ones. Write one file per row, or pass the bytes. "
-                    "Rows that this job has committed may be wrong."
-                )
-                self._report_error(error)
-                raise error
-
-    def _get_marker_path(self, path: str) -> str:
-        return os.path.join(self._marker_directory, hashlib.sha256(os.fsencode(path)).hexdigest())
+        if self._markers and (
+            text := self._markers.describe_conflict(path, self._get_stage_name())
+        ):
+            error = StageContractError(text)
+            self._report_error(error)
+            raise error
 
 
 def _store_newest(items: OrderedDict[str, Any], key: str, value: object) -> None:

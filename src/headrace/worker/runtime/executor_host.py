@@ -34,6 +34,7 @@ from headrace.worker.events import (
 )
 from headrace.worker.observation.executor_observer import ExecutorObserver
 from headrace.worker.observation.input_names import RunningInput
+from headrace.worker.observation.reused_file_monitor import ReusedFileMonitor
 from headrace.worker.runtime.observation_host import ObservationHost
 
 logger = logging.getLogger(__name__)
@@ -91,7 +92,12 @@ class ExecutorHost:
         loop = asyncio.get_running_loop()
         self.process = process
         self._observation = observation = ObservationHost(
-            self._observer, process.pid, self.status, self._list_inputs, self._deliver_message
+            self._observer,
+            ReusedFileMonitor(self._config, self.status),
+            process.pid,
+            self.status,
+            self._list_inputs,
+            self._deliver_message,
         )
         self._connection = await adopt_socket(
             process.channel, ExecutorMessage | ObservationMessage, self

@@ -23,6 +23,7 @@ from headrace.protocol.status_cell import NO_ATTEMPT, StatusCell
 from headrace.worker.observation.executor_observer import ExecutorObserver
 from headrace.worker.observation.input_names import RunningInput
 from headrace.worker.observation.opened_file import OpenedFile
+from headrace.worker.observation.reused_file_monitor import ReusedFileMonitor
 
 
 class ObservationHost:
@@ -36,12 +37,14 @@ class ObservationHost:
     def __init__(
         self,
         observer: ExecutorObserver,
+        reused_files: ReusedFileMonitor,
         pid: int,
         status: StatusCell,
         list_inputs: Callable[[int], list[RunningInput]],
         deliver_message: Callable[[ExecutorMessage], None],
     ) -> None:
         self._observer = observer
+        self._reused_files = reused_files
         self._pid = pid
         self._status = status
         self._list_inputs = list_inputs
@@ -63,6 +66,9 @@ class ObservationHost:
             call = read_open_call(notification)
         except (OSError, OverflowError):  # The caller was killed, or an argument is invalid.
             return False
+        if self._observer.is_constructed and (fault := self._reused_files.check_open(call)):
+            self._deliver_message(fault)  # It stops the executor, so the open never resumes.
+            return True
         status, is_main_thread = self._status.read_status(), notification.thread_id == self._pid
         if file := self._observer.select_file(call, status.activity, is_main_thread=is_main_thread):
             self._start_check(self._check_file(file, status.attempt_id), resume_call)
