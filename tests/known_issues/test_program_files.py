@@ -9,7 +9,7 @@ from tests.end_to_end.test_stage_processes import read_columns
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a row holds only the file's path")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the gate sees its opens")
 def test_next_stage_reads_a_reused_file_as_it_was_at_the_yield(tmp_path):
     def write_frames(_row):
         for index in range(20):
@@ -23,7 +23,7 @@ def test_next_stage_reads_a_reused_file_as_it_was_at_the_yield(tmp_path):
 
     # `max_concurrency` keeps the two stages from being fused.
     rows = hr.from_items([0]).flat_map(write_frames).map(read_frame, max_concurrency=1)
-    with hr.LocalCluster(memory="768MiB", cpus=1) as cluster:
+    with hr.LocalCluster(memory="768MiB", cpus=1, memory_enforcement="poll") as cluster:
         cluster.client.submit(rows.write_delta(tmp_path / "table")).wait(120)
 
     assert sorted(read_columns(tmp_path / "table")["text"]) == sorted(map(str, range(20)))
