@@ -47,6 +47,17 @@ def register(cls):
 CREATE = 'importlib.import_module("builtins").registry["Net"]()'
 SUBCLASS_NET = "class Base: pass" + NET.replace("class Net:", "class Net(Base):")
 LOAD_MODULE = "import pydoc, sys\nfrom studio.net import Base"
+LIBRARY_LOOKUP = 'logging.config.BaseConfigurator({}).resolve(open("config").read() + ".Net")()'
+LAZY_MODEL = """
+import functools, logging.config, studio.net
+
+class Lazy:
+    def __init__(self, load_model):
+        self.load_model = functools.cache(load_model)
+
+    def forward(self):
+        return self.load_model().forward()
+"""
 
 
 def build_package(model, net=NET, imports=""):
@@ -96,6 +107,16 @@ PROJECTS = {
             "module_table": 'sys.modules[open("config").read()].Net()',
         }.items()
     },
+    "library_lookup": (
+        build_package(LIBRARY_LOOKUP, SUBCLASS_NET, "import logging.config, studio.net"),
+        "",
+        True,
+    ),
+    "library_lookup_in_call": (
+        build_package(f"Lazy(lambda: {LIBRARY_LOOKUP})", SUBCLASS_NET, LAZY_MODEL),
+        "",
+        True,
+    ),
     "run_path": (
         build_package('runpy.run_path(os.path.dirname(__file__) + "/net.py")["Net"]()'),
         "",
@@ -159,6 +180,19 @@ def test_edit_of_code_that_only_data_names_is_refused(request, run_job, tmp_path
     edit_project(tmp_path, name, "1.00", "1.01")
 
     assert "which has changed" in run_job(4, expected_code=1).stderr
+
+
+@pytest.mark.parametrize("run_job", ["local"], indirect=True)
+def test_class_that_the_stage_names_may_read_an_edited_dict(run_job, tmp_path):
+    """The syntax of `SCALES` differs, but the fingerprint has only the key that `Net` reads."""
+    net = 'SCALES = {"used": 1, "unused": 2}' + NET.replace("return 1.00", 'return SCALES["used"]')
+    for path, text in build_package("Net()", net, "from studio.net import Net").items():
+        (tmp_path / path).parent.mkdir(exist_ok=True)
+        (tmp_path / path).write_text(text)
+    run_job(2)
+    (tmp_path / "studio/net.py").write_text(net.replace('"unused": 2', '"unused": 3'))
+
+    run_job(3)
 
 
 @pytest.mark.parametrize("run_job", ["local"], indirect=True)

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from typing import Any, NamedTuple
 
 from headrace.batch.class_state import ClassState
+from headrace.executor.process.code_references import watch_definitions
 from headrace.executor.python_version import load_factory
 from headrace.executor.state_checks.seeding import DrawDetector, apply_torch_state
 from headrace.protocol.messages.job import StageSpec
@@ -23,7 +24,8 @@ def construct_instance(stage: StageSpec) -> StageInstance:
     class_state = ClassState()
     with class_state.record_classes(), ExitStack() as stack:
         detectors = [DrawDetector(name) for name in stage.seeded_modules]
-        factory = load_factory(stage)
+        with watch_definitions():
+            factory = load_factory(stage)
         if stage.torch_state:
             stack.enter_context(apply_torch_state(stage.torch_state))
         for detector in detectors:

@@ -39,15 +39,24 @@ _reflection_names: set[str] = set()
 
 
 def enable_code_digests(
-    value: Any, script_digests: dict[str, str], reflection_names: Collection[str] = ()
+    value: Any,
+    script_digests: dict[str, str],
+    reflection_names: Collection[str] = (),
+    named_references: Collection[Reference] = (),
 ) -> Any:
     """Return `value`. The pickle of a stage calls this."""
     _script_digests.update(script_digests)
     _reflection_names.update(reflection_names)
     if "__import__" in reflection_names:
         observe_import_calls()
-    set_digester(_compute_digests)
+    set_digester(_compute_digests, named_references)
     return value
+
+
+def list_references(definitions: Iterable[Any]) -> list[Reference]:
+    """Return the module and the name of each function and class among `definitions`."""
+    values = (value for value in definitions if issubclass(type(value), type | FunctionType))
+    return sorted({(str(value.__module__), value.__name__) for value in values})
 
 
 class _ModuleIndex:

@@ -1,13 +1,14 @@
 """Finds the code that a stage reaches by a name in its data, which no fingerprint can follow."""
 
 import builtins
+import contextlib
 import functools
 import importlib.util
 import opcode
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate
-from types import FrameType, ModuleType
+from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
 # A module, and one of its variables, with any attributes, or "" for all.
@@ -20,14 +21,22 @@ _ENGINE_PACKAGES = ("headrace", "cloudpickle")
 
 _import_function = builtins.__import__
 _digester: CodeDigester | None = None
+# False in a client, which constructs stages for `take`.
+_is_observing = False
 _known_references: set[Reference] = set()
 _new_references: list[Reference] = []
 _new_digests: dict[str, str] = {}
+# The definitions that the code of this executor's stages names. Their fingerprints cover them.
+_named_references: set[Reference] = set()
+# The other local definitions, and the reference count of each at the latest check.
+_definitions: dict[Reference, object] = {}
+_reference_counts: list[int] = []
 
 
-def set_digester(digester: CodeDigester) -> None:
+def set_digester(digester: CodeDigester, named_references: Iterable[Reference]) -> None:
     global _digester
     _digester = digester
+    _named_references.update(named_references)
 
 
 def record_digest(description: str, digest: str) -> None:
@@ -36,6 +45,7 @@ def record_digest(description: str, digest: str) -> None:
 
 def take_digests(new_module_names: Iterable[str]) -> dict[str, str]:
     """Return the digests of what the stages have reached since the previous call."""
+    _record_retained_definitions()
     digests = dict(_new_digests)
     _new_digests.clear()
     if _digester and (_new_references or new_module_names):
@@ -46,6 +56,8 @@ def take_digests(new_module_names: Iterable[str]) -> dict[str, str]:
 
 def observe_references() -> None:
     """Record the classes that pickles name, and the modules that are imported by a string."""
+    global _is_observing
+    _is_observing = True
     import_module, pickled_module_names = importlib.import_module, set[str]()
 
     @functools.wraps(import_module)
@@ -71,6 +83,44 @@ def observe_references() -> None:
 
     importlib.import_module = import_and_record
     sys.addaudithook(observe_event)
+
+
+@contextlib.contextmanager
+def watch_definitions() -> Iterator[None]:
+    """Record each class and function that gains a reference after the block, which loads a stage.
+
+    An instance refers to its class, so reference counts show what a stage holds, however it was
+    found, without a walk of the model.
+    """
+    _record_retained_definitions()
+    yield
+    _definitions.clear()
+    _definitions.update(_iterate_unnamed_definitions() if _digester and _is_observing else ())
+    _reference_counts[:] = map(sys.getrefcount, _definitions.values())
+
+
+def _record_retained_definitions() -> None:
+    counts = list(map(sys.getrefcount, _definitions.values()))
+    if counts != _reference_counts:
+        for key, count, old_count in zip(_definitions, counts, _reference_counts, strict=True):
+            if count > old_count:
+                _add_reference(key, None)
+        _reference_counts[:] = counts
+
+
+def _iterate_unnamed_definitions() -> Iterator[tuple[Reference, object]]:
+    """Yield the top-level classes and functions of the loaded modules that are not installed."""
+    for module_name, module in sys.modules.copy().items():
+        package = module_name.partition(".")[0]
+        is_installed = package in sys.stdlib_module_names or package in _ENGINE_PACKAGES
+        variables = vars(module) if type(module) is ModuleType and not is_installed else {}
+        if "-packages/" in str(variables.get("__file__") or "-packages/"):
+            continue
+        for name, value in variables.copy().items():
+            is_definition = issubclass(type(value), type | FunctionType)
+            is_own = is_definition and getattr(value, "__module__", None) == module_name
+            if is_own and value.__name__ == name and (module_name, name) not in _named_references:
+                yield (module_name, name), value
 
 
 def observe_import_calls() -> None:

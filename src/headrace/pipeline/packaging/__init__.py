@@ -44,7 +44,7 @@ from headrace.pipeline.analysis.local_modules import (
 from headrace.pipeline.analysis.object_state import describe_class, get_engine_options
 from headrace.pipeline.analysis.source_file import find_definition
 from headrace.pipeline.analysis.stage_effects import StageEffects
-from headrace.pipeline.executed_code import enable_code_digests
+from headrace.pipeline.executed_code import enable_code_digests, list_references
 from headrace.pipeline.functions import restore_script
 from headrace.pipeline.library_settings import (
     apply_settings,
@@ -137,7 +137,9 @@ class CodePackager:
             if not str(getattr(getattr(factory, "fn", None), "__module__", "")).startswith(
                 "headrace."
             ):
-                root = _DeferredCall(enable_code_digests, (root, digests, capture.reflection_names))
+                references = list_references((self._row_definitions | capture.definitions).values())
+                arguments = (root, digests, capture.reflection_names, references)
+                root = _DeferredCall(enable_code_digests, arguments)
             data = self._pickle_program(root, capture, script)
         options = get_engine_options(getattr(factory, "fn", None)) or {}
         columns = {value for name, value in options.items() if name.endswith("_column")}
