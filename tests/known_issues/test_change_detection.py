@@ -81,11 +81,23 @@ def test_class_that_is_found_by_reflection_is_compared(tmp_path):
     run_script(tmp_path, 3, expected_code=1)
 
 
-@pytest.mark.xfail(strict=True, reason="no code of the job makes the lookup")
 def test_class_that_a_library_finds_by_reflection_is_compared(tmp_path):
     imports = "import logging.config\nfrom net import Base"
     resolve = "logging.config.BaseConfigurator({}).resolve"
     constructor = f"self.base, self.model = Base, {resolve}('net.Net')()"
+    (tmp_path / "pipeline.py").write_text(PIPELINE.format(imports=imports, constructor=constructor))
+    (tmp_path / "net.py").write_text(NET)
+    run_script(tmp_path, 2)
+    (tmp_path / "net.py").write_text(NET.replace("1.00", "1.01"))
+
+    run_script(tmp_path, 3, expected_code=1)
+
+
+@pytest.mark.xfail(strict=True, reason="the lookup leaves neither an event nor a reference")
+def test_class_that_a_library_finds_for_one_use_is_compared(tmp_path):
+    imports = "import logging.config\nfrom net import Base"
+    value = "logging.config.BaseConfigurator({}).resolve('net.Net')().forward()"
+    constructor = f"self.model = Base(); self.model.forward = {value}.__float__"
     (tmp_path / "pipeline.py").write_text(PIPELINE.format(imports=imports, constructor=constructor))
     (tmp_path / "net.py").write_text(NET)
     run_script(tmp_path, 2)
