@@ -40,6 +40,10 @@ Filtering `stat` in the gate would see native tests too, but would suspend each 
 | A call downloads weights to a temporary file, loads them and deletes the file | It does so with its input's URL, or with a token | Equal content in two executors is no proof, since two first inputs may be copies of one clip. A download into memory has no file at all, so replay is the check for both |
 | `max(glob("weights*"))` opens a new file after a listing | `glob(f"{video}*")` opens a new video's annotations, which its clips share | Binding the listing, or each new shared file, refuses every week's new inputs of the second program |
 
-Weights that a call picks by a changing path look like a model per language. Refusing a new file of a replayed input would miss every loader that caches, because a new input usually opens the file first.
+Weights that a call picks by a changing path look like a model per language. Nor does it help that the recorded file is no longer opened: a cached loader of `max(glob("blocklist-*"))`, which gets a new file each week,
+makes exactly the system calls of `max(glob("weights-*"))`, and the manual of ab58ba4 accepts it ("a new path is a new file"). Refusing a new file of a replayed input would miss every loader that caches, because a new input usually opens the file first.
+
+**Failed attempt for poll mode.** A file that changed during its reader's input counted as foreign unless Python code had written it. The replaced lookup file was then found. But a stage that runs `sh -c 'echo ... > scratch'` and reads
+that file failed its job, as would any use of `ffmpeg` or `cv2.imwrite` with one path. Without the gate, both programs show the same opens and the same new stamp. It was not kept.
 
 **Tests.** `tests/end_to_end/test_binding_files.py`, `test_lazy_models.py`, `test_scratch_files.py`, `tests/worker/test_input_names.py`.

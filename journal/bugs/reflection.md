@@ -20,7 +20,12 @@ Recording the class of each live object after the construction sees any lookup, 
 
 **Cost.** Such a stage refuses an edit of a subclass that it does not use, until `on_change="replay"`.
 
-**Not solved.** A library that calls `__subclasses__` or `__import__` by itself. Its frames make no event either. Counting each local subclass of a library's class would refuse an edit of every unused `nn.Module`.
+**A library's own lookup** makes no event either, but the stage usually keeps its result. An instance refers to its class, so the executor compares the reference counts of the local classes and functions with those
+after the stage's import, before each message. It skips the definitions that the client has reached from the stages' code, so ordinary programs keep the finer digest of the fingerprint.
+A walk of the instance would take memory in proportion to the model, and miss a cached loader. The cost is one `getrefcount` per such definition and message.
+
+**Not solved.** A class that a library finds, uses and drops leaves the process as it was, like one that nothing uses. Counting each local subclass of a library's class would refuse an edit of every unused `nn.Module`,
+and seeing the call needs `sys.setprofile` on Python 3.11.
 
 **Tests.** `test_edit_of_code_that_only_data_names_is_refused` in `tests/end_to_end/test_executed_code.py`.
 

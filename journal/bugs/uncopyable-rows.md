@@ -31,3 +31,10 @@ Repeating such a call in the same process [has lost rows](recorded-then-failed.m
 
 A later test found a file as the class attribute of a local class, which now prevents the repetition too. A call that reads through a descriptor or a global still gets the next record when it is repeated.
 No copy can tell a descriptor from another integer. Restarting the input after every failed call would cure that, but a long input with frequent transient errors would then never end.
+
+**Failed attempt for descriptors.** A snapshot recorded the offset of each integer in the row that was a read-only descriptor, and the call was repeated only if none had moved. The test of a regular file passed.
+A pipe has no offset, so its repeated call still read the next record. And a call that seeks in a lookup file was no longer repeated if a label in its row equalled that file's descriptor. With a constant column,
+each transient error would restart the input, depending on which descriptors the process has open. Seeking back instead would corrupt a buffered reader of that file. It was not kept.
+
+**Globals.** One call does `record = FILE.read(8)`, and another `TRIES += 1` or `LOG.write(text)`. Both fail with a changed global, and only the first must not be repeated. What the call does with the value is not observable,
+and [refusing the repetition after any change](filter-state.md) kept long inputs from finishing.

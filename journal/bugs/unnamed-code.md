@@ -26,6 +26,11 @@ Dropping the rule for the uptime would refuse a stage that reads a `perf_counter
 **Cost.** An executor parses the local modules that it has imported. An edit of a registered model is refused even if the stage uses another one.
 
 **Not solved.** A setting that is today's date in each run has the type and value of a start time, so a rule that refuses one refuses both.
-Weights that a call draws from a global generator differ between executors: [they cannot be told from an augmentation](global-seeds.md).
+`row["day"] < TODAY` must be refused on the next day, and `{"processed_on": TODAY}` accepted, as the manual of ab58ba4 promises. In an attempt, a date without an hour counted as a setting. The first was then compared,
+but `test_start_time_as_text_matches_any_start_time_but_no_constant` failed: every table with the second would refuse its unchanged script each day. Counting only the operand of a comparison would
+still refuse `if row["day"] > TODAY: raise`. It was not kept.
+
+Weights that a call draws from a global generator differ between executors. `@cache def get_weight(): return random.random()` must be equal in all of them, and `@cache def get_suffix(): return random.random()`, which names a scratch file,
+must differ. Both draw once, in the first call, with the same bytecode. Giving both the script's state [made 391 of 400 rows wrong](script-values.md) for constructors, and refusing both would refuse a retry's jitter in every seeded script.
 
 **Tests.** `tests/end_to_end/test_executed_code.py`, `tests/pipeline/test_process_values.py`, `tests/executor/test_seeding.py`.
