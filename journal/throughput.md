@@ -249,3 +249,15 @@ At full size on 16 cores of an EPYC, one run each:
 
 All three targets are missed. They leave 0.7, 1.3 and 1.9 s above the lower bound. The first call came after 0.9 s here, and after 0.7 s for the release, so `weekly` cannot meet its target with this start.
 At 82d29f59 the last results waited for a tick, and the end took 0.4 to 0.7 s instead of 0.3. On 3 × 2 loaded cores, 35b3659c lowered it from 0.60, 0.22 and 0.26 s to 0.11, 0.11 and 0.16 s. It has not run at full size.
+
+## The manual's summary of those jobs
+
+These figures [precede the checks of media and batch order](#whole-jobs-before-the-checks-of-media-and-batch-order), which [cost time](cost-of-fixes.md), so they may be too favorable.
+
+| `python -m` | Job | Result | Target |
+|---|---|---|---|
+| `benchmarks.video.embedding` | H.264 through ResNet-18, relative to a tuned process pool | Every frame: 0.979 on 16 cores. One per second: 1.48. Eight per clip: 1.73 | 0.98, **missed**; 1.4; 2, **missed** |
+| `benchmarks.pretrained` | Commands of 30 s on 4 shared cores, relative to such a pool | DINOv2 0.98; DETR 0.917; Whisper 0.92 (0.64–1.02) | 0.92, **missed** by the last two |
+| `benchmarks saturated` | A model on every core | Efficiency 0.87; tuned Ray Data 0.78, tuned Daft 0.74 | 0.96, **missed** |
+| `benchmarks million-inputs` | 400,000 inputs of 0.14 ms | Efficiency 0.64 | 0.80, **missed** |
+| `benchmarks random` | 30 drawn workloads, relative to bare processes | 0.962, worst 0.86 | 0.97 and 0.93, **missed** |
