@@ -31,6 +31,7 @@ from headrace.storage.backends.request_chain import RequestChain, encode_userinf
 from headrace.storage.backends.responses import (
     ERROR_BODY_BYTES,
     build_response_error,
+    correct_status,
     needs_error_body,
 )
 
@@ -113,7 +114,7 @@ def _send_once(chain: RequestChain, timeout_s: float, method: str) -> BaseHTTPRe
     proxy_url, is_secure = chain.find_proxy_url(), chain.origin.startswith("https")
     context = get_tls_context(chain.uri) if is_secure else None
     target = chain.url if proxy_url and not is_secure else chain.target
-    return _get_pools(os.getpid(), proxy_url, context).urlopen(
+    response = _get_pools(os.getpid(), proxy_url, context).urlopen(
         method,
         f"{chain.origin}/",
         headers={**chain.headers, _TARGET_HEADER: target},
@@ -123,6 +124,8 @@ def _send_once(chain: RequestChain, timeout_s: float, method: str) -> BaseHTTPRe
         preload_content=False,
         decode_content=False,
     )
+    response.status = correct_status(response.status, response.headers, chain.headers)
+    return response
 
 
 def _follow_redirect(chain: RequestChain, response: BaseHTTPResponse) -> bool:

@@ -29,12 +29,26 @@ from headrace.storage.uri import is_object_store
 ERROR_BODY_BYTES = 4096
 
 _REGION_PATTERN = re.compile(r"(?<=<Region>)[^<]*|$")
+_CONTENT_RANGE_PATTERN = re.compile(r"bytes[ =]([0-9]{1,20})-([0-9]{1,20})/([0-9]{1,20}|\*)")
 
 
 class WrongRegionError(UnexpectedResponseError):
     """S3 has named the bucket's `region`, for which the next attempt must be signed."""
 
     region = ""
+
+
+def correct_status(status: int, headers: Headers, request_headers: Headers) -> int:
+    """Return 206 for a 200 whose headers show a partial body, as from a proxy or its cache."""
+    if status != 200 or not (
+        match := _CONTENT_RANGE_PATTERN.match(headers.get("Content-Range", ""))
+    ):
+        return status
+    first, last, total = match.groups()
+    if total == "*":
+        return 206 if "Range" in request_headers else 200
+    is_whole = int(last) + 1 - int(first) >= int(total) or headers.get("Content-Length") == total
+    return 200 if is_whole else 206
 
 
 def needs_error_body(uri: str, headers: Headers) -> bool:

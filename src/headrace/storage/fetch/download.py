@@ -30,6 +30,7 @@ from headrace.storage.backends.responses import (
     ERROR_BODY_BYTES,
     WrongRegionError,
     build_response_error,
+    correct_status,
     needs_error_body,
 )
 from headrace.storage.failures import StoreUnavailableError
@@ -158,6 +159,9 @@ class Downloader:
                     allow_redirects=False,
                     timeout=timeout,
                 ) as response:
+                    response.status = correct_status(
+                        response.status, response.headers, chain.headers
+                    )
                     if headers and response.status in _RANGE_STATUSES:
                         yield await _describe_range(uri, response)
                         return
