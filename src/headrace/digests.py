@@ -131,12 +131,11 @@ def _digest_valid_array(array: pa.Array) -> Digests:
         fields = dict(zip(array_type.names, map(digest_array, array.flatten()), strict=True))
         return _tag_words(_Kind.MAPPING, np.broadcast_to(sum_fields(fields), len(array)))
     if types.is_map(array_type):
-        entry_fields = [array_type.key_field, array_type.item_field]
-        entries, lengths = _flatten_lists(array.cast(pa.list_(pa.struct(entry_fields))))
+        entries, lengths = flatten_lists(array)
         entry_digests = _digest_entries(*map(digest_array, entries.flatten()))
         return _tag_words(_Kind.MAPPING, _sum_groups(entry_digests, lengths))
     if types.is_nested(array_type):
-        elements, lengths = _flatten_lists(array)
+        elements, lengths = flatten_lists(array)
         return _digest_lists(digest_array(elements), lengths)
     return _tag_words(_Kind.BYTES, hash_strings(array))
 
@@ -178,7 +177,12 @@ def _read_words(array: pa.Array, word_type: pa.DataType) -> Digests:
     return words
 
 
-def _flatten_lists(lists: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
+def flatten_lists(lists: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
+    """Return the elements of the lists or maps that are not null, and the length of each."""
+    if pa.types.is_map(lists.type):  # Arrow's cast corrupts a child of the type null.
+        lists = pa.ListArray.from_arrays(
+            lists.offsets.to_numpy(), lists.values, mask=lists.is_null()
+        )
     lengths = pc.list_value_length(lists).fill_null(0).to_numpy().astype(np.int64)
     return lists.flatten(), lengths
 

@@ -14,6 +14,7 @@ from headrace.digests import (
     Digests,
     digest_array,
     digest_json_values,
+    flatten_lists,
     sum_fields,
     sum_json_fields,
 )
@@ -220,7 +221,8 @@ class Block:
                         for excluded_name in hidden_names:
                             row.pop(excluded_name, None)
                 elif name not in (*excluded_names, *LISTING_COLUMNS):
-                    for row, value in zip(rows, _convert_column(column), strict=True):
+                    column_values = convert_values(_truncate_nanoseconds(column))
+                    for row, value in zip(rows, column_values, strict=True):
                         if name not in row or not is_partition:
                             row[name] = value
         return rows
@@ -236,29 +238,29 @@ def _replace_id(pickled_row: bytes, input_id: str) -> bytes:
     return pickled_row[:-1] + pickle.MARK + key + value + pickle.SETITEMS + pickle.STOP
 
 
-def _convert_column(column: pa.Array) -> Any:
-    """Truncate nanoseconds, which pyarrow converts only to pandas types."""
-    target_type = _replace_nanoseconds(column.type)
-    if target_type != column.type:
-        column = pc.cast(column, target_type, safe=False)
-    return convert_values(column)
+def _truncate_nanoseconds(array: pa.Array) -> pa.Array:
+    """Return `array` with the unit "us" at any depth, since pyarrow converts "ns" only for pandas.
 
-
-def _replace_nanoseconds(value_type: pa.DataType) -> pa.DataType:
-    """Return `value_type` with the unit "us" wherever it has "ns", at any depth."""
-    if "[ns" not in str(value_type):
-        return value_type
+    Only leaves are cast. Arrow's cast misreads a list view, and corrupts a child of the type null.
+    """
+    value_type = array.type
+    if "[ns" not in str(value_type) or not len(array):
+        return array
     if pa.types.is_timestamp(value_type):
-        return pa.timestamp("us", value_type.tz)
+        return array.cast(pa.timestamp("us", value_type.tz), safe=False)
     if pa.types.is_temporal(value_type):
-        return pa.time64("us") if pa.types.is_time(value_type) else pa.duration("us")
+        is_time = pa.types.is_time(value_type)
+        return array.cast(pa.time64("us") if is_time else pa.duration("us"), safe=False)
     if pa.types.is_struct(value_type):
-        return pa.struct([f.with_type(_replace_nanoseconds(f.type)) for f in value_type])
+        children = list(map(_truncate_nanoseconds, array.flatten()))
+        return pa.StructArray.from_arrays(children, value_type.names, mask=array.is_null())
+    if not pa.types.is_nested(value_type) or pa.types.is_union(value_type):
+        return array
+    values, lengths = flatten_lists(array)
+    offsets, values = np.append(0, lengths.cumsum()), _truncate_nanoseconds(values)
     if pa.types.is_map(value_type):
-        return pa.map_(*map(_replace_nanoseconds, (value_type.key_type, value_type.item_type)))
-    if pa.types.is_nested(value_type) and hasattr(value_type, "value_type"):
-        return pa.large_list(_replace_nanoseconds(value_type.value_type))
-    return value_type
+        return pa.MapArray.from_arrays(offsets, *values.flatten(), mask=array.is_null())
+    return pa.LargeListArray.from_arrays(offsets, values, mask=array.is_null())
 
 
 def _replace_empty_strings(values: pa.Array) -> pa.Array:
