@@ -9,9 +9,10 @@ from headrace.storage.store import open_object
 from tests.storage.test_gateway_responses import read_content
 
 CONTENT = bytes(range(251)) * 1000
+SIZE_BYTES = len(CONTENT)
 
 
-def serve_range(request, total=str(len(CONTENT))):
+def serve_range(request, total=SIZE_BYTES):
     if not (match := re.fullmatch(r"bytes=(\d+)-(\d*)", request.headers.get("Range", ""))):
         return request.send_body(CONTENT)
     start = int(match[1])
