@@ -315,7 +315,7 @@ class Run:
                     self._failures.record_lost_link(worker_id, peer_id, message.positions, time_s)
                 self.scheduler.return_inputs(worker_id, message.positions, is_lost=bool(peer_id))
             case control.ReportRestarts():
-                self._failures.record_restarts(worker_id, message.input_ids)
+                self._failures.record_restarts(worker_id, message.input_ids, time_s)
             case control.ReportDrained():
                 return  # Only the history records it.
             case control.ReportFailures():

@@ -86,7 +86,7 @@ class FailurePolicy:
             else:
                 self._get_stage(record.report).record_failure(holder_id, record, time_s)
 
-    def record_restarts(self, holder_id: str, input_ids: dict[int, str]) -> None:
+    def record_restarts(self, holder_id: str, input_ids: dict[int, str], time_s: float) -> None:
         """Take the ids, by position, of the inputs whose attempts a worker has given up."""
         held = self._context.leases.get_positions(holder_id)
         # An outage also restarts attempts, and `StageRounds.is_down` limits its duration.
@@ -96,6 +96,8 @@ class FailurePolicy:
                 if not is_outage:
                     self._context.deadline.record_restart(position, input_id, holder_id)
                 self._context.deadline.end_attempt(position)
+                for stage in self._stages if is_outage else ():
+                    stage.record_restart(time_s)
 
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Count a loss for the worker's started inputs. Call it before their lease is released."""

@@ -17,6 +17,7 @@ from pyroaring import BitMap
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
 from headrace.coordinator.attribution.canaries import CanarySearch
 from headrace.coordinator.attribution.coverage import Check, CheckCoverage
+from headrace.coordinator.attribution.deadline import STUCK_ATTEMPT_COUNT
 from headrace.coordinator.attribution.escalation import Escalation
 from headrace.coordinator.attribution.evidence import StageEvidence
 from headrace.coordinator.attribution.records import CountedFailure, FailureRecord, PolicyContext
@@ -109,6 +110,8 @@ class StageRounds:
         self._exchanged_count = 0
         # The `ProgressDeadline.served_s` at which the circuit has opened.
         self._open_served_s = math.inf
+        # How often a restart has renewed the open circuit's timeouts.
+        self._renewal_count = 0
         # Inputs that run again without a check.
         self._immediate = BitMap()
         self._probe, self._sample = BitMap(), BitMap()
@@ -218,6 +221,22 @@ class StageRounds:
         self._unchecked.append((self._check_count, position, failure, time_s))
         if self.breaker.state == "open":
             self._suspend_last_holder()
+
+    def record_restart(self, time_s: float) -> None:
+        """Take an attempt that a worker has given up, which may be due to a new outage.
+
+        Without canaries, only the end of an attempt can close the circuit. So after a time without
+        any failure, its timeouts start again.
+        """
+        breaker = self.breaker
+        if (
+            time_s >= max(breaker.open_since_s, self._last_failure_s) + MIN_OUTAGE_TIMEOUT_S
+            and self._renewal_count < STUCK_ATTEMPT_COUNT
+            and not self.inputs.canaries.outputs
+        ):
+            self._renewal_count += 1
+            breaker.open_since_s, self._open_served_s = time_s, self._context.deadline.served_s
+            self._failed_probes.clear()
 
     def record_outputs(self, positions: BitMap, time_s: float) -> None:
         """Note that the inputs at `positions`, which passed the stage, have been committed."""
