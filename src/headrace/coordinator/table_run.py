@@ -363,4 +363,6 @@ class TableRun:
         self._services.progress.record_commit(positions, event.errors)
         self.parts.remove_outcomes(positions)
         self.checks.recent_outputs.record_commit(bundles)
+        if bundles:
+            self._services.failures.requeue_postponed_inputs()
         self.checks.probation.remove_outcomes(positions)

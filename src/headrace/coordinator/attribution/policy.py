@@ -12,7 +12,12 @@ from headrace.coordinator.attribution.records import FailureRecord, PolicyContex
 from headrace.coordinator.attribution.rounds import RESUMPTION_ADVICE, StageRounds
 from headrace.coordinator.attribution.saved_failures import SavedFailures
 from headrace.protocol.messages.control import AttemptOptions, AttemptRole, CanaryResult, Heartbeat
-from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S, FailedInput, Failure
+from headrace.protocol.messages.failure import (
+    MIN_OUTAGE_TIMEOUT_S,
+    OUTAGE_TIMEOUT_S,
+    FailedInput,
+    Failure,
+)
 from headrace.protocol.messages.outcome import Bundle
 from headrace.protocol.messages.status import OpenCircuit
 from headrace.protocol.stage_tree import iterate_tables
@@ -44,6 +49,8 @@ class FailurePolicy:
         self._saved = SavedFailures(context, [stage.inputs for stage in self._stages])
         # The inputs whose confirming attempt has started beside a stalled call.
         self._stalled = BitMap()
+        # The inputs with a provisional failure, which wait for a commit or for all other attempts.
+        self._postponed = BitMap()
         # The number of inputs without an outcome, and when it has last changed.
         self._outstanding_count, self._outcome_s = 0, context.start_s
 
@@ -60,6 +67,11 @@ class FailurePolicy:
         records, requeued, raised = [], BitMap(), BitMap()
         for report in reports:
             position, kind = report.position, report.failure.kind
+            self._postponed.discard(position)
+            if report.failure.is_provisional:
+                self._postponed.add(position)
+                context.scheduler.release_inputs(holder_id, BitMap([position]))
+                continue
             if not self._concerns_turn(report):
                 self._split_turn(report)
                 requeued.add(position)
@@ -172,6 +184,13 @@ class FailurePolicy:
             leases.set_exclusive(leases.exclusive - positions)
         self._forget_failures(positions)
 
+    def requeue_postponed_inputs(self) -> None:
+        """Call it after a commit of outputs, which tells their workers that the stages fit."""
+        if self._postponed:
+            leases = self._context.leases
+            leases.requeue_positions(leases.select_unleased(self._postponed))
+            self._postponed.clear()
+
     def start_turns(self, positions: BitMap) -> None:
         """Take inputs that run for other tables from now on. A suspect goes on running alone."""
         context, deaths = self._context, self.escalation.deaths
@@ -197,6 +216,10 @@ class FailurePolicy:
         has_work = leases.is_open or not leases.outstanding <= failed
         if len(leases.outstanding) != self._outstanding_count:
             self._outstanding_count, self._outcome_s = len(leases.outstanding), time_s
+        # No commit may follow, or it may await the postponed inputs.
+        is_overdue = time_s >= self._outcome_s + MIN_OUTAGE_TIMEOUT_S
+        if is_overdue and not (leases.available or leases.leased):
+            self.requeue_postponed_inputs()
         for stage in self._stages:
             stage.inputs.release_deferred(time_s, self._outcome_s, has_work=has_work)
             stage.handle_tick(time_s)
@@ -248,7 +271,7 @@ class FailurePolicy:
         assert context.held == BitMap().union(*(stage.inputs.held for stage in self._stages))
         assert all(stage.inputs.waiting <= stage.inputs.held for stage in self._stages)
         if withheld := leases.outstanding - leases.available - leases.leased - leases.exclusive:
-            withheld -= self.escalation.list_deferred_positions()
+            withheld -= self.escalation.list_deferred_positions() | self._postponed
             withheld -= BitMap([record.report.position for record in context.rejected])
             for stage in self._stages:
                 withheld -= stage.list_scheduled_positions()

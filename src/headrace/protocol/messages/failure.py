@@ -51,6 +51,8 @@ class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=F
     is_cpu_bound: bool = False
     # For the write stage: the table whose rows have caused it, if that is known.
     table_mask: int = ALL_TABLES
+    # For a shortage: no input has shown that the stages fit the worker, so this one runs later.
+    is_provisional: bool = False
 
     @property
     def may_be_temporary(self) -> bool:

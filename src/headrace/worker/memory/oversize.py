@@ -4,6 +4,9 @@ from collections import Counter
 from itertools import islice
 from typing import NamedTuple
 
+from headrace.protocol.messages.control import CANARY_ROLES
+from headrace.protocol.messages.failure import Failure
+from headrace.protocol.messages.outcome import OutputFiles
 from headrace.protocol.messages.peer import AttemptResult
 from headrace.protocol.messages.segment import Segment
 from headrace.units import MIB, format_size
@@ -29,6 +32,8 @@ _INPUTS_PER_STAGE_START = 0.5
 _MIN_MODEL_LOAD_S = 5.0
 _MIN_PROGRESS = -4 * _INPUTS_PER_MODEL_LOAD
 _MAX_PROGRESS = 16 * _INPUTS_PER_MODEL_LOAD
+# A worker without progress postpones this many inputs, each of which costs an executor.
+MAX_POSTPONED_COUNT = 16
 _SPARSE_ALLOCATION_ADVICE = (
     "An allocation counts in full, unless the worker runs with --memory-enforcement poll, which "
     "counts only the pages that are touched"
@@ -63,6 +68,8 @@ class OversizeReporter:
         self.large_input_bytes = _LARGE_INPUT_SHARE * context.ledger.budget_bytes
         self._done_count = 0
         self._lost_count = 0.0
+        self._postponed_positions: set[int] = set()
+        self._has_replayed = False
         flow.settle_listeners.append(self._count_done_attempts)
 
     def describe_work(self, executor: ExecutorState, request: MemoryRequest) -> Suspect:
@@ -122,7 +129,7 @@ class OversizeReporter:
             is_failed = self._may_fail_input(request, suspect) and self._fail_input(
                 request, suspect
             )
-            if not is_failed:
+            if not (is_failed or self._postpone_input(request, suspect)):
                 self._report_fault(request)
         self._supervision.stop_executor(executor)
 
@@ -133,7 +140,9 @@ class OversizeReporter:
     def _may_fail_input(self, request: MemoryRequest, suspect: Suspect) -> bool:
         work = [item for item in self._list_work(request) if item.attempt_id == suspect.attempt_id]
         need_bytes = sum(item.need_bytes for item in work)
-        if self._measure_progress() <= 0:
+        # The other inputs may all have run on other workers, and on this one only as its check.
+        is_confirmed = self._has_replayed and suspect.position in self._postponed_positions
+        if self._measure_progress() <= 0 and not is_confirmed:
             return need_bytes + self.measure_largest_rows() >= self.large_input_bytes
         row_bytes = self._ledger.arena.used_bytes
         excess_bytes = sum(map(self._measure_excess, work))
@@ -144,6 +153,32 @@ class OversizeReporter:
             need_bytes + row_bytes >= self.large_input_bytes
             or own_bytes + row_bytes >= _MIN_INPUT_BYTES
         )
+
+    def _postpone_input(self, request: MemoryRequest, suspect: Suspect) -> bool:
+        """Let other inputs show whether the stages fit. Return False if that cannot help."""
+        attempt = self._flow.attempts.get(suspect.segment.attempt_id) if suspect.segment else None
+        positions = self._postponed_positions
+        if (
+            attempt is None
+            or attempt.role in CANARY_ROLES
+            or attempt.position in positions
+            or len(positions) >= MAX_POSTPONED_COUNT
+            or self._measure_progress() > 0
+            or suspect.need_bytes + self.measure_largest_rows() < _MIN_INPUT_BYTES
+        ):
+            return False
+        positions.add(attempt.position)
+        self._supervision.get_pool(suspect.executor).monitor.meter.forget_peak()
+        failure = Failure(
+            kind="oversized",
+            stage=self._supervision.get_stage_name(suspect.executor),
+            error_type="MemoryBudgetExceeded",
+            message=f"a request for {format_size(request.size_bytes)} does not fit in the budget",
+            worker_id=self._context.spec.worker_id,
+            is_provisional=True,
+        )
+        self._flow.settle_attempts([attempt.attempt_id], failure)
+        return True
 
     def _measure_excess(self, work: Suspect) -> float:
         """Return how much more `work` needs than the finished tasks of its stage did."""
@@ -189,6 +224,7 @@ class OversizeReporter:
 
     def _count_done_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
         self._done_count += len(attempts) * (result == "done")
+        self._has_replayed |= isinstance(result, OutputFiles)
 
     def _report_fault(self, request: MemoryRequest) -> None:
         ledger, get_stage_name = self._ledger, self._supervision.get_stage_name

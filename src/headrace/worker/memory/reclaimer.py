@@ -377,6 +377,10 @@ class MemoryReclaimer:
             return False
         if request.size_bytes > large_bytes:
             return True
+        # A retry frees at most what the executors have gained since their construction.
+        growth_bytes = sum(max(0, self._measure_growth(other)) for other in self._executors)
+        if request.kind == "heap" and shortfall_bytes > growth_bytes + 2 * MIN_GAIN_BYTES:
+            return True
         # The heaps around many small allocations may be smaller in a retry. So may the blocks that
         # an executor of fused stages keeps during a first attempt, from its first row on.
         write_index = self._context.write_index
