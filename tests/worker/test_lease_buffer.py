@@ -64,7 +64,7 @@ def test_input_that_a_peer_restarts_is_reported():
     result = events.PeerMessageReceived(LINK_ID, peer.SettleAttempts([attempt_id], "retry"))
     issued = state.handle_events([result], 0.0)
     report = find_message(issued, control.ReportRestarts)
-    assert (report.input_count, list(report.input_ids)) == (1, [7])
+    assert (report.run_id, report.input_count, list(report.input_ids)) == ("run", 1, [7])
 
 
 @pytest.mark.parametrize("has_reconnected", [False, True])
