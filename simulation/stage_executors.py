@@ -135,6 +135,9 @@ class RowExecutor(StageExecutor):
     def __init__(self, host: ExecutorHost, command: StartExecutor) -> None:
         super().__init__(host, command)
         self._open_id = NO_ATTEMPT
+        # A replay that has all its rows outlasts a failure, so its later segments still arrive.
+        # `RowRunner` skips them, because they start no input.
+        self._failed_ids: set[int] = set()
         # By the index of each ordered stage: the rows that it has yet to get of the open attempt.
         self._expected_rows: dict[int, deque[Row]] = {}
         self._ordered_indexes = [
@@ -148,6 +151,8 @@ class RowExecutor(StageExecutor):
 
     def fail_attempt(self, attempt_id: int) -> None:
         self._open_id = NO_ATTEMPT
+        if self._ordered_indexes:
+            self._failed_ids.add(attempt_id)
         super().fail_attempt(attempt_id)
 
     def run_task(self, task: RunTask) -> Coroutine[None]:
@@ -156,7 +161,8 @@ class RowExecutor(StageExecutor):
             if is_overdue := may_trim and self.busy_s > self._MAX_TASK_S:
                 self.send_message(TrimTask(task.task_id, started_count))
             self.status.set_input(segment.attempt_id)
-            if segment.attempt_id not in self.abandoned_ids:
+            is_failed = segment.attempt_id in self._failed_ids
+            if not (is_failed or segment.attempt_id in self.abandoned_ids):
                 yield from self._process_segment(segment)
             if is_overdue:
                 return
