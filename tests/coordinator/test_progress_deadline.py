@@ -232,7 +232,6 @@ def test_restarts_during_a_short_outage_do_not_stop_a_long_input_at_its_next_fai
     assert not cluster.get_status().has_ended
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart reports no row")
 def test_restart_of_a_long_probe_does_not_stop_a_first_job():
     cluster = start_cluster(1, "a")
     repeat_attempts(cluster, fail_at_same_row, 1, 8)
@@ -241,3 +240,27 @@ def test_restart_of_a_long_probe_does_not_stop_a_first_job():
     repeat_attempts(cluster, restart_input, 1, 2)
 
     assert not cluster.get_status().has_ended
+
+
+@pytest.mark.parametrize("attempt_s", [590, 630])
+def test_outages_that_restart_a_long_input_do_not_stop_a_first_job(attempt_s):
+    def fail_without_success(cluster):
+        cluster.fail_held_inputs("a", error_type="ConnectionError", may_be_outage=True)
+
+    cluster = start_cluster(1, "a")
+    for _ in range(3):
+        repeat_attempts(cluster, fail_without_success, 1, 12)
+        repeat_attempts(cluster, restart_input, attempt_s, 1)
+
+    repeat_attempts(cluster, lambda _: cluster.report_bundle("a", [0]), 1000, 1)
+
+    assert cluster.get_status().state == "succeeded"
+
+
+def test_long_attempts_that_are_all_restarted_stop_a_first_job():
+    cluster = start_cluster(1, "a")
+    repeat_attempts(cluster, fail_at_same_row, 1, 4)
+
+    repeat_attempts(cluster, restart_input, 100, 100 * STUCK_ATTEMPT_COUNT + 2 * OUTAGE_TIMEOUT_S)
+
+    assert "has failed for every input for 600 s" in cluster.get_status().message
