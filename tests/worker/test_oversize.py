@@ -57,3 +57,23 @@ def test_input_that_needs_more_or_much_of_the_budget_fails(finished_mib, request
 
     assert not faults
     assert result.error_type == "MemoryBudgetExceeded"
+
+
+@pytest.mark.parametrize("requested_mib", [70, 40])
+def test_oversized_first_input_excludes_no_worker(requested_mib):
+    driver = WorkerDriver(STAGES, ["embed"], {"embed": MODEL_BYTES})
+    for key in range(1, 20):
+        driver.transfer_rows(driver.offer_rows(1, KIB), key, position=0)
+        driver.advance_time(1)
+        if key == 1:
+            driver.overhead_bytes = driver.state.ledger.available_bytes - 38 * MIB
+        driver.statuses["embed"] = ExecutorStatus(1, 0, key, row_count=1)
+        executor_id = driver.executor_ids["embed"]
+        driver.send_event(AllocationRequested(executor_id, 1, requested_mib * MIB, MODEL_BYTES))
+        driver.advance_time(3)
+        assert not any("needs at least" in repr(message) for message in driver.messages)
+        if (result := driver.get_peer_results()[key]) != "retry":
+            break
+
+    assert result.error_type == "MemoryBudgetExceeded"
+    assert result.is_provisional == (requested_mib == 40)
