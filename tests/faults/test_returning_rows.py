@@ -1,4 +1,7 @@
-"""Large rows that leave a full worker for a slow peer, and return to it."""
+"""Large rows that leave a full worker for a slow peer, and return to it.
+
+`tests/simulation/test_returning_rows.py` limits the duration of these jobs.
+"""
 
 import time
 
