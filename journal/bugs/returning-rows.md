@@ -52,7 +52,7 @@ Each row that the peer takes lets one return, so its backlog does not grow. A de
 A limit of 55 s on real processes would fail under load, and on Python 3.15 rows of 80 MiB do not fit.
 
 `tests/simulation/test_returning_rows.py` therefore runs both jobs with their first sizes and limits, in virtual time, and with executors that copy their rows.
-They take 34 and 12.5 simulated seconds. Before the fix, 4 of the first job's 6 cases take 70 to 77 s, and the second job does not end.
+They take 34 and 12.5 simulated seconds. Before the fix, 5 of the first job's 6 cases exceed 55 s, and the second job does not end.
 
 **Open.** The decoder's next row, a returning row and its copy in the next stage are in memory at once, so the input needs three rows although each stage needs two.
 The supervisor cannot know that an allocation of a generator starts a row, so it would have to hold every allocation of a decoder whose rows are on a peer, which would make it run in turn with that peer. That was not built.

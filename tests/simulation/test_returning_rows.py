@@ -8,7 +8,6 @@ from headrace.units import KIB, MIB
 from simulation.runner import run_seed
 from simulation.scenario import InputProfile, Scenario, build_stages
 from simulation.stage_executors import RowExecutor
-from tests.support.expected_failures import build_xfail_param
 
 DECODE_INDEX, EMBED_INDEX, LAST_INDEX = range(3)
 
@@ -67,9 +66,10 @@ def measure_job_duration(seed, inputs, budgets_mib, monkeypatch, **attributes):
     return run_seed(seed, scenario=scenario).virtual_s
 
 
-@pytest.mark.parametrize(
-    "budget_mib", [450, 470, build_xfail_param(400, reason="three rows are in memory at once")]
-)
+depends_on_seed = pytest.mark.xfail(reason="three rows are in memory at once", strict=False)
+
+
+@pytest.mark.parametrize("budget_mib", [450, 470, pytest.param(400, marks=depends_on_seed)])
 @pytest.mark.parametrize("seed", range(3))
 def test_long_input_whose_rows_return_to_a_full_worker_finishes(seed, budget_mib, monkeypatch):
     inputs = [InputProfile(row_count=20, row_bytes=10) for _ in range(15)]
