@@ -118,7 +118,6 @@ def test_first_election_outlasts_a_long_outage_or_a_slow_store(cause):
     assert [key for key in "xa" if positions[key] in cluster.table.outputs] == ["a"]
 
 
-@pytest.mark.xfail(strict=True, reason="a job awaits a loan for only 120 s", raises=AssertionError)
 def test_only_worker_commits_nothing_while_no_worker_is_lent():
     cluster = Cluster().start_first_job("x")
     cluster.submit_job("other", table_uri="/other")

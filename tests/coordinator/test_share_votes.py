@@ -100,7 +100,6 @@ def test_draining_holder_of_the_only_share_exits_at_once_and_commits_no_row(row)
     assert row is None or not cluster.table.outputs
 
 
-@pytest.mark.xfail(strict=True, reason="no share moves for an empty bundle", raises=AssertionError)
 def test_holder_of_the_only_share_commits_no_empty_output_for_an_input_with_rows():
     cluster = start_job("xab", 1)
     cluster.compute_row = lambda request, _: (

@@ -2,7 +2,6 @@
 
 import dataclasses
 import math
-import sys
 from collections.abc import Iterable
 from functools import partial
 from typing import assert_never
@@ -527,8 +526,9 @@ class Coordinator:
                 is_due = worker.open_job is None and job_id in opened_ids
             if is_due:
                 is_loan = fair_allocation.get(worker.spec.worker_id, job_id) != job_id
-                if is_loan and (lender := worker.open_job) and lender is not open_job:
-                    lender.job.loan_commit_count = sys.maxsize
+                lender = None if worker.is_moving else worker.open_job
+                if is_loan and lender and lender is not open_job:
+                    lender.job.record_loan(self._time_s)
                 self._registry.assign_worker(worker, open_job, self._time_s)
 
     def _select_jobs(self, offers: list[WorkerOffer]) -> list[Job]:
@@ -629,15 +629,22 @@ class Coordinator:
         return allocation
 
     def _is_recovering_from_loan(self, job: Job) -> bool:
-        """A returned worker must commit before the next loan, or a series of those starves it."""
-        if job.loan_commit_count is not None:
+        """A returned worker must commit before the next loan, or a series of those starves it.
+
+        A job that lacks a voter itself cannot commit, so it always lends.
+        """
+        if job.loan_commit_count is None:
+            return False
+        open_job = self._open_jobs.get(job.job_id)
+        workers = open_job.workers.values() if open_job else ()
+        if not any(item.is_moving for item in workers):
             count = job.get_status(self._time_s).committed_count
-            open_job = self._open_jobs.get(job.job_id)
-            workers = open_job.workers.values() if open_job else ()
-            if not any(item.is_moving for item in workers):
-                is_recovered = count > job.loan_commit_count
-                job.loan_commit_count = None if is_recovered else count
-        return job.loan_commit_count is not None
+            if count > job.loan_commit_count:
+                job.loan_commit_count, job.loan_count = None, 0
+                return False
+            job.loan_commit_count = count
+        counts = open_job.run.count_missing_voters() if open_job and open_job.run else {}
+        return self._time_s < job.next_loan_s and not any(counts.values())
 
     def _list_oversize_runs(self, jobs: list[Job]) -> dict[str, Run]:
         """Return the runs whose remaining inputs are all oversized, by job id and precedence."""

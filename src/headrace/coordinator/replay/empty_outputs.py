@@ -118,6 +118,10 @@ class EmptyOutputCheck:
                 pass
         self._votes = [vote for vote in self._votes if vote.election]
 
+    def list_needed_shares(self) -> set[tuple[int, str]]:
+        """Return the union of `Election.needed_shares` over the unfinished votes."""
+        return set().union(*(vote.election.needed_shares for vote in self._votes if vote.election))
+
     def reject_dispute(self) -> None:
         """Most workers have found no rows for `disputed_positions`."""
         votes, self._disputing_votes, self.disputed_positions = self._disputing_votes, [], BitMap()
@@ -198,7 +202,10 @@ class EmptyOutputCheck:
         """A voter stays while it can run the stage. Neighbors share faults, so they are spaced."""
         voter_ids = self._voter_ids[index]
         voter_id = voter_ids.get(vote_index)
-        if voter_id is None or not self._context.routes.is_usable({index: voter_id}):
+        if voter_id is None or not (
+            self._context.routes.is_usable({index: voter_id})
+            or voter_id in self._get_eligible_ids(index)  # It awaits a share.
+        ):
             worker_ids = self._get_eligible_ids(index)
             start = self._rank + vote_index * len(worker_ids) // self._required_count
             count = min(len(self._producer_ids) + self._max_count, len(worker_ids))

@@ -22,6 +22,7 @@ from headrace.coordinator.replay.samples import MAX_FIRST_GROUP_COUNT, RecentOut
 from headrace.coordinator.replay.voters import BORROW_TIMEOUT_S, Producer, Voters
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import Electorate
+from headrace.coordinator.scheduling.scheduler import MAX_LEASE_COUNT
 from headrace.protocol.messages.control import ReportBundle, ReportFirstRows, ReportParts
 from headrace.protocol.messages.job import WorkerSpec
 
@@ -106,6 +107,8 @@ class Probation:
         self._has_parts = any(self._membership.stages[i].is_splittable for i in self._indexes)
         self._has_held_bundle = False
         self._tie_start_s = math.inf
+        # The empty outputs that were held by then are confirmed, even if that takes a move.
+        self._confirmation_s = -math.inf
         self._last_rows_s = self._result_s = -math.inf
         self._is_due = False
 
@@ -177,8 +180,7 @@ class Probation:
         if producer is None:
             return False
         return not self.is_undecided or not (
-            self._voters.blocks_voters(producer)
-            or self._voters.is_alone(producer, self._voters.list_eligible_ids, is_present=True)
+            self._voters.blocks_voters(producer) or self._voters.is_alone(producer, is_present=True)
         )
 
     def remove_worker(self, worker_id: str) -> None:
@@ -317,12 +319,15 @@ class Probation:
             report = item.report
             decision = self._judge_report(report)
             if decision != "release" and self.is_undecided:
-                if _is_empty_bundle(report):
+                if _is_empty_bundle(report) and self._voters.needs_move():
+                    is_due = decision == "hold" and self._is_confirmation_due(item)
+                    if is_due and not self._borrow_voters():
+                        decision = self._judge_empty_outputs(report)
+                elif _is_empty_bundle(report):
                     decision = self._judge_empty_outputs(report)
-                elif indexes := self._voters.list_borrowing_indexes(self._indexes):
+                elif self._voters.list_borrowing_indexes(self._indexes):
                     if self._is_awaited(report):
-                        self._voters.start_borrowing()
-                        self.missing_voter_counts = dict.fromkeys(indexes, 1)
+                        self._borrow_voters()
                 elif decision == "hold" or not isinstance(report, ReportFirstRows):
                     # The workers that remain after a rejection could lose their next rows too.
                     self._elect_for_report(report)
@@ -342,6 +347,9 @@ class Probation:
                 self._record_reference(report)
             elif decision == "release" and isinstance(report, ReportParts):
                 self._unmatched_parts += [] if self._has_matched(report) else [report]
+        if self._empty_checks and self.is_undecided and self._election is None:
+            shares = (check.list_needed_shares() for check in self._empty_checks.values())
+            self._limits.voter_shares[self._context.table_index] = set().union(*shares)
         return lone_ids
 
     def list_overdue_workers(self) -> list[str]:
@@ -369,6 +377,33 @@ class Probation:
         keys = chain(keys, self._empty_checks)
         return list({key: self._held[key] for key in keys if key in self._held}.items())
 
+    def _borrow_voters(self) -> bool:
+        """Return whether a stage awaits a worker of another job."""
+        if indexes := self._voters.list_borrowing_indexes(self._indexes):
+            self._voters.start_borrowing()
+            self.missing_voter_counts = dict.fromkeys(indexes, 1)
+        return bool(indexes)
+
+    def _is_confirmation_due(self, item: HeldReport) -> bool:
+        """Empty outputs are collected while their workers continue, since a move stops those."""
+        if item.start_s > self._confirmation_s:
+            context = self._context
+            producers = filter(None, map(self._producers.get, item.report.producer_ids))
+            ids = [producer.spec.worker_id for producer in producers]
+            if (
+                context.time_s >= item.start_s + ROW_TIMEOUT_S
+                or any(key in self._membership.draining for key in ids)
+                or all(key in context.heartbeats and context.heartbeats[key].is_idle for key in ids)
+                or self._membership.scan_workers((self, "full"), self._is_full)
+            ):
+                self._confirmation_s = context.time_s
+        return item.start_s <= self._confirmation_s
+
+    def _is_full(self) -> bool:
+        """A worker starts no input beyond a number of uncommitted ones."""
+        positions = self.list_held_positions()
+        return len(positions) >= MAX_LEASE_COUNT or self._outstanding <= positions
+
     def _lacks_check(self, report: Report) -> bool:
         """Return whether the check of each of its unmatched workers has failed."""
         producers = map(self._producers.get, report.producer_ids - self._matched_ids)
@@ -388,23 +423,15 @@ class Probation:
     def _judge_report(self, report: Report) -> Literal["release", "hold", "reject"]:
         is_undecided = self.is_undecided
         decision: Literal["release", "hold"] = "release"
-        is_empty = _is_empty_bundle(report)
-        list_ids = self._voters.list_holder_ids if is_empty else self._voters.list_eligible_ids
         for probation_id in report.producer_ids - self._matched_ids:
             if (producer := self._producers.get(probation_id)) is None:
                 return "reject"
             is_present = self.workers.get(producer.spec.worker_id) is producer
             is_staying = is_present and producer.spec.worker_id not in self._membership.draining
-            is_alone = is_undecided and self._voters.is_alone(
-                producer, list_ids, is_present=is_staying
-            )
-            if is_alone and (
-                is_empty or not self._voters.list_borrowing_indexes(producer.stage_indexes)
-            ):
+            is_alone = is_undecided and self._voters.is_alone(producer, is_present=is_staying)
+            if is_alone and not self._voters.list_borrowing_indexes(producer.stage_indexes):
                 continue
-            if not is_present or (
-                is_undecided and not is_empty and self._voters.blocks_voters(producer)
-            ):
+            if not is_present or (is_undecided and self._voters.blocks_voters(producer)):
                 return "reject"
             decision = "hold"
         return decision
@@ -431,7 +458,9 @@ class Probation:
                     bundle,
                     {producer.spec.worker_id for producer in producers},
                     self._build_election,
-                    voters.list_holder_ids if self.is_undecided else voters.list_confirming_ids,
+                    voters.list_empty_output_voters
+                    if self.is_undecided
+                    else voters.list_confirming_ids,
                 )
             check.advance(self._get_working_time)
             if check.disputed_positions and not self.is_undecided:

@@ -1,10 +1,11 @@
 """Which workers can vote on a table's first rows. See journal/bugs/first-commit-only-voter.md."""
 
+import heapq
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain, filterfalse, product
+from itertools import chain, filterfalse, islice, product
 
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.replay.election import MAX_VOTER_COUNT
@@ -14,7 +15,7 @@ from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.electorate import Electorate
 from headrace.protocol.messages.job import WorkerSpec
 
-# A job waits this long for a worker of another job.
+# After a tie, or once it has excluded a worker, a job asks other jobs for voters for this long.
 BORROW_TIMEOUT_S = 120.0
 
 
@@ -59,15 +60,15 @@ class Voters:
             self._matched_specs[spec.worker_id] = spec
 
     def start_borrowing(self) -> None:
-        self._borrow_start_s = min(self._borrow_start_s, self._context.time_s)
+        """Only failed voters start the timeout, or a job would try each worker of the cluster."""
+        if self._history.event_counts["worker_excluded"]:
+            self._borrow_start_s = min(self._borrow_start_s, self._context.time_s)
 
-    def is_alone(
-        self, producer: Producer, list_ids: Callable[[int], Iterator[str]], *, is_present: bool
-    ) -> bool:
+    def is_alone(self, producer: Producer, *, is_present: bool) -> bool:
         """One that leaves must never have had a rival, since that may have left first."""
         worker_id = producer.spec.worker_id
         for index in producer.stage_indexes:
-            if any(key != worker_id for key in list_ids(index)):
+            if any(key != worker_id for key in self.list_eligible_ids(index)):
                 return False
         if self.awaits_voters(producer.stage_indexes):
             return False
@@ -148,6 +149,24 @@ class Voters:
                 for key in membership.workers_by_stage[index]
                 if limits.may_get_share(key, index) and not limits.has_share(key, index)
             )
+
+    def needs_move(self) -> bool:
+        """Return whether a stage's second voter must come from another job, or get a share."""
+        return bool(self.list_borrowing_indexes(self._indexes)) or self._membership.scan_workers(
+            (self, "holders"), lambda: any(map(self._has_single_holder, self._indexes))
+        )
+
+    def _has_single_holder(self, index: int) -> bool:
+        if not self._membership.stages[index].max_concurrency:
+            return False
+        holder_ids = set(islice(self.list_holder_ids(index), 2))
+        return len(holder_ids) < 2 and not holder_ids.issuperset(self.list_eligible_ids(index))
+
+    def list_empty_output_voters(self, index: int) -> Iterable[str]:
+        """A single share alternates between two workers, because each move may load a model."""
+        if self._has_single_holder(index):
+            return heapq.nsmallest(2, set(self.list_eligible_ids(index)))
+        return self.list_holder_ids(index)
 
     def list_confirming_ids(self, index: int) -> list[str]:
         """Return the stage's holders that match the table, or all if none does."""

@@ -2,6 +2,7 @@
 
 import math
 import re
+import sys
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -53,6 +54,8 @@ SAVE_TIMEOUT_S = 5.0
 NOTICE_DELAY_S, _NOTICE_INTERVAL_S = 3.0, 60.0
 # A job without a ticket fails unless its disconnected client submits it again within this time.
 _RETRY_TIMEOUT_S = 5.0
+# A job that has lent a worker gets this long to commit. It doubles until an input fits into it.
+_MIN_LOAN_INTERVAL_S = 120.0
 
 _SAVING_RESULT = "waiting for --state, to save the job's result"
 _INSTALLING = "the workers are installing the job's requirements"
@@ -109,6 +112,9 @@ class Job:
     reopen_count: int = 0
     # Its committed inputs when the worker that it last lent had left. None while it may lend one.
     loan_commit_count: int | None = None
+    # The loans since its last commit, and when it lends again even without one.
+    loan_count: int = 0
+    next_loan_s: float = -math.inf
     # By table index: how often a column's type was replaced, which also opens the tables again.
     retype_counts: Counter[int] = field(default_factory=Counter)
     # Why the job gets no worker, or "" if it does.
@@ -177,6 +183,10 @@ class Job:
 
     def has_spare_worker(self, stage: StageSpec) -> bool:
         return self.find_spare_budget(stage) > 0
+
+    def record_loan(self, time_s: float) -> None:
+        self.next_loan_s = time_s + _MIN_LOAN_INTERVAL_S * 2**self.loan_count
+        self.loan_commit_count, self.loan_count = sys.maxsize, self.loan_count + 1
 
     def set_state(self, state: JobState, message: str = "") -> None:
         self.status = replace(self.status, state=state, message=redact_and_truncate(message))

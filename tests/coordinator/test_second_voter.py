@@ -1,0 +1,98 @@
+"""Until a table has rows, no outcome is committed while a second voter has not been asked."""
+
+import pytest
+
+from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S
+from headrace.coordinator.scheduling.scheduler import MAX_LEASE_COUNT
+from headrace.protocol.messages import control
+from tests.coordinator.test_first_commit import Cluster
+from tests.coordinator.test_share_votes import start_job
+from tests.support.coordinator_harness import RUN_ID
+from tests.support.replay_harness import STORED_ROW
+
+
+def start_job_beside_another(input_count=100):
+    cluster = Cluster(input_count).start_first_job("x")
+    cluster.submit_job("other", table_uri="/other")
+    cluster.connect_worker("a")
+    cluster.run_workers(3)
+    return cluster
+
+
+@pytest.mark.parametrize("worker_ids", ["xab", "xyz", "xabcdefghijk"])
+def test_empty_outputs_of_a_differing_holder_are_rejected(worker_ids):
+    cluster = start_job(worker_ids, 1)
+    cluster.compute_row = lambda request, _: (
+        None if request.options.hosts[2].worker_id == "x" else STORED_ROW
+    )
+
+    cluster.finish_input("x", row=None)
+    cluster.run_workers(ROW_TIMEOUT_S + 60)
+    assert not cluster.table.outputs
+
+    positions = cluster.finish_inputs(cluster.holder_ids[-1:])
+    cluster.run_workers(5)
+    assert "x" not in positions
+    assert list(cluster.table.outputs) == list(positions.values())
+
+
+@pytest.mark.parametrize("worker_ids", ["ab", "abc", "cab", "zabcdefghijk"])
+def test_share_moves_rarely_for_the_empty_outputs_of_equal_workers(worker_ids):
+    cluster = start_job(worker_ids, 1)
+    cluster.compute_row = lambda *_: None
+
+    for _ in range(10):
+        cluster.finish_input(worker_ids[0], row=None)
+        cluster.run_workers(5)
+    assert len(cluster.holder_ids) == 1
+    cluster.run_workers(ROW_TIMEOUT_S)
+
+    assert len(cluster.table.outputs) == 10
+    assert 2 <= len(cluster.holder_ids) <= 3
+
+
+def test_first_rows_release_the_empty_outputs_of_a_holder_without_running_them_again():
+    cluster = start_job("abc", 1)
+    position = cluster.finish_input("a", row=None).bundle.positions.min()
+
+    cluster.finish_inputs("a")
+    cluster.run_workers(20)
+
+    assert len(cluster.table.outputs) == 2
+    assert not any(counts[position] for counts in cluster.replay_counts.values())
+
+
+@pytest.mark.parametrize("cause", ["timeout", "idle", "drain", "last_input", "full"])
+def test_only_worker_borrows_a_voter_for_its_empty_outputs(cause):
+    cluster = start_job_beside_another({"last_input": 1, "full": 10**5}.get(cause, 100))
+    cluster.report_empty_bundle("x", MAX_LEASE_COUNT if cause == "full" else 1)
+    if cause not in ("last_input", "full"):
+        cluster.run_workers(3)
+        assert not cluster.take_messages("a", control.LeaveRun)
+
+    if cause == "timeout":
+        cluster.run_workers(ROW_TIMEOUT_S)
+    elif cause == "idle":
+        cluster.send_heartbeat("x", is_idle=True)
+        cluster.advance_time(0.5)
+    elif cause == "drain":
+        cluster.send_message("x", control.AnnounceDrain(RUN_ID))
+    cluster.run_workers(3)
+
+    assert cluster.take_messages("a", control.LeaveRun)
+    assert not cluster.table.outputs
+
+
+@pytest.mark.parametrize(("loan_count", "interval_s"), [(1, 120), (2, 240), (3, 480)])
+def test_job_without_a_commit_lends_again_after_an_interval_that_doubles(loan_count, interval_s):
+    cluster = start_job_beside_another()
+    for _ in range(loan_count):
+        cluster.machine._queue.jobs["other"].record_loan(cluster.time_s)
+
+    cluster.finish_inputs("x")
+    cluster.run_workers(interval_s - 5)
+    assert not cluster.take_messages("a", control.LeaveRun)
+    cluster.run_workers(10)
+
+    assert cluster.take_messages("a", control.LeaveRun)
+    assert not cluster.table.outputs
