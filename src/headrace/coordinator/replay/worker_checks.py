@@ -148,6 +148,8 @@ class WorkerChecks:
         self._membership = context.hosts.membership
         self._has_table_sample = snapshot.needs_replay or snapshot.needs_sample
         self._has_failed_table_sample = False
+        # The job has computed the table's sample itself, and no `JobReplay` will repeat it.
+        self._is_resumed = snapshot.needs_sample and not snapshot.needs_replay
         self._recent_sample: Sample | None = None
         self._sample_expiry_s = -math.inf
         self._candidates: dict[str, _Candidate] = {}
@@ -507,9 +509,8 @@ class WorkerChecks:
         candidate.failure_s = min(candidate.failure_s, time_s)
         is_refused = candidate.verdict or self._must_match(candidate)
         is_oversized = failure and failure.kind == "oversized"
-        if (sample.files or sample.has_matched) and not (
-            is_refused or is_oversized or candidate.has_worked
-        ):
+        has_run = sample.files or sample.has_matched or self._is_resumed
+        if has_run and not (is_refused or is_oversized or candidate.has_worked):
             candidate.awaits_rows = True
             candidate.may_be_outage = bool(failure and failure.may_be_outage)
             candidate.next_trial_s = time_s + MIN_OUTAGE_TIMEOUT_S
