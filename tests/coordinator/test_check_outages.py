@@ -2,8 +2,10 @@
 
 import pytest
 
+from headrace.coordinator import events
 from headrace.protocol.messages.failure import OUTAGE_TIMEOUT_S, Failure
 from tests.coordinator.test_first_commit import OUTAGE, Cluster
+from tests.support.coordinator_harness import RUN_ID
 from tests.support.replay_harness import STORED_ROW
 
 ERROR = Failure(stage="embed", error_type="RuntimeError", message="")
@@ -145,3 +147,30 @@ def test_differing_workers_confirm_no_empty_output_of_their_own_in_an_outage(wor
     cluster.run_workers(30)
 
     assert cluster.table.outputs == committed
+
+
+class ResumedCluster(Cluster):
+    def _build_snapshot(self, job_id):
+        snapshot = super()._build_snapshot(job_id)
+        snapshot.needs_sample = bool(snapshot.committed_count)
+        return snapshot
+
+
+@pytest.mark.parametrize("failure", [OUTAGE, ERROR])
+@pytest.mark.parametrize("worker_id", ["b", "x"])
+def test_outage_after_a_coordinator_restart_exempts_no_worker(worker_id, failure):
+    cluster = ResumedCluster().start_first_job("a")
+    [position] = cluster.finish_inputs("a").values()
+    cluster.disconnect_worker("a")
+    cluster.restart_coordinator()
+    cluster.compute_row = lambda *_: failure
+    cluster.connect_worker(worker_id)
+    cluster.run_workers(1)
+    cluster.send_event(events.SampleSelected, RUN_ID, [position], {position: 1})
+    cluster.run_workers(40)
+    del cluster.compute_row
+
+    cluster.finish_inputs(worker_id)
+    cluster.run_workers(30)
+
+    assert len(cluster.table.outputs) == 1 + (worker_id == "b")
