@@ -1,6 +1,8 @@
 """The version of the library that provides a module on this machine. All functions block."""
 
 import functools
+import hashlib
+import json
 import os
 import re
 import sys
@@ -9,6 +11,7 @@ from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 from headrace.protocol.release import compute_source_digest, read_installed_release
 
@@ -16,6 +19,9 @@ from headrace.protocol.release import compute_source_digest, read_installed_rele
 _METADATA_PATTERN = re.compile(r"([^-]+)-([^-+]+)(\+[^-]*)?(-.*)?\.(dist|egg)-info")
 # The top-level entry of a module in a RECORD file.
 _RECORD_PATTERN = re.compile(rb"\n(\w+)[/.]")
+# The entries of a RECORD file that are equal in each installation. A build may compile others.
+_WHEEL_ENTRY_PATTERN = re.compile(rb"\n\w+(?:/[^,\n]+|\.[^,/\n]+)(?<!\.pyc),sha256=[\w-]+")
+_SOURCE_ENTRY_PATTERN = re.compile(rb"\n\w[\w/]*\.py,sha256=[\w-]+")
 _PACKAGE_FILE_PATTERN = re.compile(r".*/(?:site|dist)-packages/(.*)")
 
 
@@ -48,6 +54,20 @@ class _Directory:
             candidates = [name for name in candidates if entry.search(self._read_record(name))]
         return self._libraries[candidates[0]] if candidates else None
 
+    def identify_source(self, library: Library) -> Library:
+        """Add to the version what a path or URL has provided, since that may be built again."""
+        name = next(key for key, item in self._libraries.items() if item == library)
+        try:
+            origin = json.loads((self.path / name / "direct_url.json").read_bytes())
+        except FileNotFoundError:
+            return library
+        if "vcs_info" in origin:
+            return Library(library.name, f"{library.version} at {origin['vcs_info']['commit_id']}")
+        is_wheel = urlsplit(origin["url"]).path.endswith(".whl")
+        pattern = _WHEEL_ENTRY_PATTERN if is_wheel else _SOURCE_ENTRY_PATTERN
+        digest = hashlib.sha256(b"".join(sorted(pattern.findall(self._read_record(name)))))
+        return Library(library.name, f"{library.version} with files {digest.hexdigest()[:12]}")
+
     @functools.cached_property
     def owners(self) -> dict[str, list[str]]:
         """The metadata directories of the distributions that have files under each entry."""
@@ -75,6 +95,8 @@ def find_library(module_name: str, job_paths: Sequence[str] = ()) -> Library | N
         with suppress(OSError):
             if path := _find_module(directory.path / relative_path):
                 owner = directory.find_owner(str(path.relative_to(directory.path)))
+                if owner and directory.path in map(Path, job_paths):
+                    return directory.identify_source(owner)
                 if owner or path.name.endswith(tuple(EXTENSION_SUFFIXES)):
                     return owner  # Each machine may have compiled its own extension.
                 return Library(module_name, f"source {compute_source_digest(path)}")
