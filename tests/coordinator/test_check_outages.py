@@ -174,3 +174,39 @@ def test_outage_after_a_coordinator_restart_exempts_no_worker(worker_id, failure
     cluster.run_workers(30)
 
     assert len(cluster.table.outputs) == 1 + (worker_id == "b")
+
+
+def test_workers_are_compared_if_the_sample_of_a_table_has_no_rows():
+    cluster = Cluster()
+    cluster.compute_row = lambda *_: None
+    cluster._read_row = lambda files: Cluster._read_row(cluster, files) if files else {}
+    cluster.table.outputs.add(0)
+    cluster.needs_replay = True
+    cluster.start_first_job("a").send_event(events.SampleSelected, RUN_ID, [0], {})
+    cluster.run_workers(5)
+    del cluster.compute_row
+    for worker_id in "bx":
+        cluster.connect_worker(worker_id)
+    cluster.run_workers(2)
+
+    positions = cluster.finish_inputs("xab")
+    cluster.run_workers(20)
+
+    assert [key for key in "abx" if positions[key] in cluster.table.outputs] == ["a", "b"]
+
+
+@pytest.mark.parametrize("worker_ids", [["x", "y", "z"], ["a", "b", "x"], ["x1", "x2"]])
+def test_replay_after_an_outage_refuses_the_pipeline_only_if_most_workers_differ(worker_ids):
+    cluster = Cluster()
+    cluster.compute_row = lambda *_: OUTAGE
+    cluster.start_later_job(worker_ids).run_workers(10)
+    del cluster.compute_row
+
+    cluster.finish_inputs(worker_ids)
+    cluster.run_workers(60)
+
+    if worker_ids == ["x1", "x2"]:
+        assert any(cluster.verdicts)
+    else:
+        assert (cluster.verdicts, cluster.list_excluded_ids()) == ([], ["x"])
+        assert (len(cluster.table.outputs), cluster.get_status().message) == (18, "")

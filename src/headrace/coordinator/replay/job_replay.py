@@ -1,6 +1,7 @@
 """Checks, before a job's first commit, that its pipeline computes the rows that the table holds."""
 
 import math
+from collections.abc import Callable
 
 from headrace.coordinator.commands import ApplyVerdict
 from headrace.coordinator.commit.progress import TableProgress
@@ -91,6 +92,8 @@ class JobReplay:
             stale. The run must be opened again. Without that option, `ApplyVerdict` fails the job.
         notice: Set if it has ended without a comparison, or with a difference that refuses nothing.
         fault: Set if a stage's failures prevent a verdict. The job must fail with this message.
+        restart_checks: Returns True if unchecked workers may have caused a difference. They then
+            count as candidates, and the replay is repeated without them.
     """
 
     def __init__(
@@ -100,6 +103,7 @@ class JobReplay:
         self.has_invalidated_table = False
         self.notice = self.fault = ""
         self.sample: Sample | None = None
+        self.restart_checks: Callable[[], bool] = lambda: False
         self._job = job
         self._context = context
         self._first_count = max(_MIN_FIRST_GROUP_COUNT, int(_FIRST_GROUP_SHARE * input_count))
@@ -237,6 +241,8 @@ class JobReplay:
             self._apply_verdict(())
         elif verdict.kind == "equal":
             self.is_running = False
+        elif verdict.kind == "different" and self.sample and self.restart_checks():
+            self.sample.replayed_outputs.clear()
         elif verdict.kind == "different":
             self.reject_pipeline(verdict)
         elif verdict.kind == "lost":

@@ -103,7 +103,6 @@ class WorkerChecks:
         restart_worker: Called with a worker whose probation has failed, and the time.
 
     Attributes:
-        notice: Set once a worker was admitted without a comparison, although the table has rows.
         fault: Set if all workers of a stage differ. The job must fail with this message.
         missing_voter_counts: By stage index, while the job borrows workers because its own differ:
             how many more must join it.
@@ -124,7 +123,9 @@ class WorkerChecks:
         exclude_worker: Callable[[WorkerSpec, str, float], None],
         restart_worker: Callable[[WorkerSpec, float], None],
     ) -> None:
-        self.notice = self.fault = ""
+        self.fault = ""
+        # A skipped check has admitted a worker, or has put one on probation.
+        self._has_unchecked_worker = self._has_skipped_check = False
         self.missing_voter_counts: dict[int, int] = {}
         self.differing_ids: set[str] = set()
         self.recent_outputs = RecentOutputs()
@@ -147,7 +148,8 @@ class WorkerChecks:
         self._exclude_worker = exclude_worker
         self._membership = context.hosts.membership
         self._has_table_sample = snapshot.needs_replay or snapshot.needs_sample
-        self._has_failed_table_sample = False
+        self._has_failed_table_sample = self._has_restarted_checks = False
+        replay.restart_checks = self._restart_checks
         # The job has computed the table's sample itself, and no `JobReplay` will repeat it.
         self._is_resumed = snapshot.needs_sample and not snapshot.needs_replay
         self._recent_sample: Sample | None = None
@@ -165,6 +167,13 @@ class WorkerChecks:
         self._borrow_deadline_s = -math.inf
         # By stage index: when the members that have had no share of the stage lose their votes.
         self._share_deadlines_s: dict[int, float] = {}
+
+    @property
+    def notice(self) -> str:
+        """Set once a worker was admitted without a comparison, although the table has rows."""
+        has_matched = self._replay.sample and self._replay.sample.has_matched
+        is_unchecked = self._has_unchecked_worker or (self._has_skipped_check and not has_matched)
+        return _UNCHECKED if is_unchecked else ""
 
     def add_worker(self, spec: WorkerSpec, *, is_candidate: bool) -> CheckResult | None:
         """Start a check, or return its result if nothing can be compared.
@@ -330,7 +339,8 @@ class WorkerChecks:
         return [i for i in self._context.routes.user_indexes if spec.can_run(stages[i])]
 
     def _may_elect(self) -> bool:
-        has_matched = self._replay.sample and self._replay.sample.has_matched
+        sample = self._replay.sample
+        has_matched = sample and sample.row_counts and sample.has_matched
         is_needed = not self._has_table_sample or self._has_failed_table_sample
         return is_needed and not (has_matched or self.recent_outputs.commit_count)
 
@@ -347,6 +357,7 @@ class WorkerChecks:
             for route in result.routes:
                 self._admit_route(route, is_unchecked=is_unchecked)
             for worker_id in [] if result.routes else list(probation.workers):
+                self._has_unchecked_worker = True
                 self._record_skipped_check(worker_id, "the workers could not repeat their inputs")
                 self._finish_check(self._candidates[worker_id], CheckResult(is_unchecked=True))
         lone_ids = probation.resolve_reports()
@@ -359,6 +370,14 @@ class WorkerChecks:
             used_indexes = probation.workers[worker_id].stage_indexes
             indexes = frozenset(self._list_user_indexes(candidate.spec)) - used_indexes
             self._finish_check(candidate, CheckResult(indexes, is_unchecked=True))
+
+    def _restart_checks(self) -> bool:
+        """Check the workers that joined while the table's sample failed. Return whether any did."""
+        if self._has_restarted_checks or not self._has_failed_table_sample:
+            return False
+        self._has_failed_table_sample, self._has_restarted_checks = False, True
+        self._start_probation_checks()
+        return True
 
     def _start_probation_checks(self) -> None:
         if len(self.probation.workers) > len(self._context.routes.unmatched_ids):
@@ -572,9 +591,10 @@ class WorkerChecks:
             return
         self._record_skipped_check(candidate.spec.worker_id, reason)
         self._finish_without_rows(candidate)
+        self._has_unchecked_worker |= not self.probation.is_undecided
 
     def _record_skipped_check(self, worker_id: str, reason: str) -> None:
-        self.notice = _UNCHECKED
+        self._has_skipped_check = True
         text = f"the worker joined unchecked, because it could run no committed input: {reason}"
         self._job.history.record_event("replay", text, worker_id=worker_id)
 
