@@ -32,7 +32,7 @@ With every 10th input having a row and one of three workers differing, 3 of 3 jo
 **Cost.** Until a table's first row, each input runs twice with 2 or 3 workers, and 4 times with 6 or more. If the stages have different workers, each vote runs it once for each such set.
 A job that has no row at all pays that throughout: 60 inputs behind `max_concurrency=1` took 30 s for 12 s of calls.
 
-**Open.** A stage's only worker in a job, or its only holder of `max_concurrency`, confirms its own empty outputs. A vote for each such bundle would move the share, or a borrowed worker, and load a model, again and again until the first row.
+A stage's only worker in a job, or its only holder of `max_concurrency`, [gets a second voter too](first-commit-only-voter.md#no-timeout-replaces-a-voter).
 
 ## The cases of one voter
 

@@ -30,3 +30,26 @@ An independent test of this fix found more bugs:
 - In an ordered stage, a ballot waited behind all queued inputs, so the election timed out and every worker joined unchecked. A `ReorderQueue` now opens replays first.
 
 **Test.** `tests/coordinator/test_share_votes.py`, and the last two tests of `tests/faults/test_worker_check.py`.
+
+## No timeout replaces a voter
+
+A job whose lender had not committed since its last loan waited 120 s, and then committed unchecked. So did empty outputs of a stage's only worker or holder, without any wait.
+
+- A job now commits nothing while the cluster has a second voter that it has not asked. The 120 s only count once it has excluded a worker, or it would try every worker of the cluster in turn.
+- The timeout has moved to the lender, where it decides no row. A lender without a commit lends again after 120 s, and after twice as long each further time, so one of its inputs fits eventually. One that lacks a voter itself always lends.
+- Empty outputs need a second voter too. They are collected first, because the table's first row releases them without running them again. They are confirmed after 120 s, at 8,192 inputs, or when their workers idle or drain.
+  A single share alternates between two workers, and the stage's executors stay loaded.
+
+**Measured** on real processes, one run each unless stated:
+
+| Job | Result |
+|---|---|
+| `max_concurrency=1`; the holder, one of three workers, drops all rows | 120 of 120 rows |
+| Three such jobs on three workers, without a limit | 120 of 120 rows each, after 70 to 109 s |
+| Three jobs of 72 s on three workers, of which one computes other values | No wrong row and no unchecked worker, after 218 to 344 s |
+| `max_concurrency=1`, three equal workers, no row at all; eight runs | 2.7 to 3.1 calls for each row. It was about 2.5 |
+| Two jobs of 24 s without any row, on two workers | 60 and 87 s |
+
+**Cost.** A first job with one worker keeps a borrowed one until its first row, which may leave the lender without any. On two workers, small first jobs beside a job with inputs of 30 s took 14 to 77 s instead of 4 s, and that job committed 17 of 40 inputs in 207 s instead of all.
+
+**Test.** `tests/coordinator/test_second_voter.py`.
