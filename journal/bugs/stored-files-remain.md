@@ -49,3 +49,19 @@ situation loses committed data, so the objects stay and `vacuum` names their dir
 
 **What an independent test broke.** A vacuum of a moved table forgot its deletions. A stage that kept only the key of a URI was refused by replay after each erasure. A cumulative
 list of takedowns restarted the retention every week, so nothing was ever erased: now only the removal of an outcome restarts it. After an erasure, a replayed input still stores its objects once more.
+
+## An input that has an outcome again
+
+**Found by** an independent test of the operator's tools. A clip was deleted, redacted and processed again before the retention had passed, or it got an error entry. `vacuum` erased its old rows, kept the objects that only those had named, and forgot the deletion.
+
+**Cause.** It skipped every input with an outcome, because the new rows can name the same objects.
+
+**Fix.** For such an input it erases the objects that are older than the deletion and whose digest occurs nowhere in the bytes of its current rows. Later objects stay, since retained versions may name them.
+The comparison of times spans two stores, so skew can keep an object, but never erases one that a current row names.
+
+**Rejected.** Raising the generation at each deletion needs no reading. But it would erase live objects whenever the list outlasts its deletion, as after a failed commit or a restore, and it would not repair pending deletions.
+
+**What stays open.** If the input has rows, and none has a digest of its objects, a later stage may have encoded the URIs in any way. Erasing could then lose committed data, so `vacuum` keeps them and names the directory.
+A pipeline that keeps one URI as text and encodes another under the same root is not recognized as such, and loses the unchanged objects of the second for a deleted input.
+
+**Cost.** `vacuum` reads the rows of those inputs once for each root.

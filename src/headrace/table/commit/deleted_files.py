@@ -21,21 +21,23 @@ class DeletedIds(msgspec.Struct):
 
 
 def record_deleted_files(table: TableStore, ids: DeletedIds) -> None:
-    """Call this before the commit. A vacuum ignores those of `ids` that have an outcome."""
+    """Call this before the commit. A vacuum keeps the objects that current rows name."""
     if list_owners(table):
         table.put(f"{DELETION_DIRECTORY}/{os.urandom(16).hex()}", msgspec.json.encode(ids))
 
 
-def read_erasable_ids(table: TableStore, expired_paths: set[str]) -> set[str]:
-    """Return the ids at `expired_paths`, unless a later deletion had to remove an outcome."""
-    paths = {info.path for info in table.list_objects(DELETION_DIRECTORY)}
-    expired_ids: set[str] = set()
+def read_erasable_ids(table: TableStore, expired_paths: set[str]) -> dict[str, float]:
+    """Return the time of the last deletion of each id at `expired_paths`.
+
+    An id is omitted if a later deletion had to remove its outcome.
+    """
+    times_s: dict[str, float] = {}
     retained_ids: set[str] = set()
-    for path in paths:
+    for info in sorted(table.list_objects(DELETION_DIRECTORY), key=lambda info: info.modified_s):
         with suppress(ObjectNotFoundError):  # Another vacuum has finished with it.
-            ids = msgspec.json.decode(table.read(path), type=DeletedIds)
-            if path in expired_paths:
-                expired_ids |= ids.requested_ids
+            ids = msgspec.json.decode(table.read(info.path), type=DeletedIds)
+            if info.path in expired_paths:
+                times_s |= dict.fromkeys(ids.requested_ids, info.modified_s)
             else:
                 retained_ids |= ids.found_ids
-    return expired_ids - retained_ids
+    return {key: time_s for key, time_s in times_s.items() if key not in retained_ids}

@@ -6,12 +6,14 @@ import os
 from functools import partial
 from itertools import compress
 
+from headrace.storage.interface import ObjectInfo
 from headrace.table.commit.deleted_files import DELETION_DIRECTORY, read_erasable_ids
 from headrace.table.commit.job_order import find_cancelled_owner
 from headrace.table.commit.job_owner import fence_job, get_last_epoch
 from headrace.table.commit.records import Outcome
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
 from headrace.table.index.search import search_index
+from headrace.table.maintenance.named_objects import find_named_digests, parse_digest
 from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.writing.shared_directory import SharedDirectory
 from headrace.table.writing.stored_files import (
@@ -30,6 +32,7 @@ def erase_stored_objects(table: TableStore, cutoff_s: float, *, dry_run: bool) -
 
     A job that opened the table before the snapshot below has ended, so it commits no further row.
     A job that opens it later uses the next generation. So no row can name a deleted object.
+    Of an input that has an outcome again, only objects from before its deletion are deleted.
     """
     return _erase_generations(table, cutoff_s, 0, dry_run)
 
@@ -48,11 +51,16 @@ def _erase_generations(
             table.display_uri,
         )
         return []
-    input_ids = list(read_erasable_ids(table, set(expired_paths)))
+    deletion_times_s = read_erasable_ids(table, set(expired_paths))
+    input_ids = list(deletion_times_s)
     states = search_index(
         table, snapshot.chain, lambda index: index.find_ids(input_ids), None, set(input_ids)
     )
-    input_ids = list(compress(input_ids, states.outcomes <= Outcome.NONE))
+    deletion_times_s |= dict.fromkeys(
+        compress(input_ids, states.outcomes <= Outcome.NONE), math.inf
+    )
+    may_have_rows = (states.has_output & states.has_rows) | (states.outcomes == Outcome.DAMAGED)
+    ids_with_rows = set(compress(input_ids, may_have_rows))
     uris: list[str] = []
     is_complete, last_generation = True, 0
     for owner in list_owners(table) if input_ids else ():
@@ -67,7 +75,8 @@ def _erase_generations(
         if owner.root_uri.startswith("/"):
             SharedDirectory(owner.root_uri, table).check_marker()
         root = TableStore(owner.root_uri, timeout_s=COMMAND_TIMEOUT_S)
-        paths = _list_objects(root, owner, input_ids)
+        listings = _list_objects(root, owner, input_ids)
+        paths = _select_erasable_paths(table, owner, listings, deletion_times_s, ids_with_rows)
         last_generation = max([last_generation, *map(parse_generation, paths)])
         paths = [path for path in paths if parse_generation(path) <= generation]
         uris += (f"{owner.root_uri}/{path}" for path in paths)
@@ -100,8 +109,50 @@ def _resolve_uri(uri: str) -> str:
     return os.path.realpath(uri) if uri.startswith("/") else uri.rstrip("/")
 
 
-def _list_objects(root: TableStore, owner: Owner, input_ids: list[str]) -> list[str]:
+def _list_objects(
+    root: TableStore, owner: Owner, input_ids: list[str]
+) -> dict[str, list[ObjectInfo]]:
     listings = run_concurrently(
         partial(root.list_objects, build_input_directory(owner, input_id)) for input_id in input_ids
     )
-    return [info.path for listing in listings for info in listing]
+    return dict(zip(input_ids, listings, strict=True))
+
+
+def _select_erasable_paths(
+    table: TableStore,
+    owner: Owner,
+    listings: dict[str, list[ObjectInfo]],
+    deletion_times_s: dict[str, float],
+    ids_with_rows: set[str],
+) -> list[str]:
+    """Return the objects that precede the deletion of their input, and that no row names.
+
+    `deletion_times_s` is infinite for an input without an outcome.
+    """
+    digests_by_id = {
+        input_id: {parse_digest(info.path) for info in listings[input_id]}
+        for input_id, time_s in deletion_times_s.items()
+        if any(info.modified_s <= time_s < math.inf for info in listings[input_id])
+    }
+    named_digests: set[bytes] = set()
+    if digests_by_id:
+        all_digests = set[bytes]().union(*digests_by_id.values())
+        named_digests = find_named_digests(table.uri, list(digests_by_id), all_digests)
+    # Their rows may have the names in another encoding.
+    unknown_ids = {key for key, digests in digests_by_id.items() if not digests & named_digests}
+    unknown_ids &= ids_with_rows
+    if unknown_ids:
+        logger.warning(
+            "the stored files of %d deleted inputs remain, such as those under %s/%s, because the "
+            "inputs have rows again that name none of them. Delete those inputs again, and run "
+            "vacuum before a job lists them.",
+            *(len(unknown_ids), owner.root_uri, build_input_directory(owner, min(unknown_ids))),
+        )
+    return [
+        info.path
+        for input_id, listing in listings.items()
+        if input_id not in unknown_ids
+        for info in listing
+        if info.modified_s <= deletion_times_s[input_id]
+        and not (input_id in digests_by_id and parse_digest(info.path) in named_digests)
+    ]
