@@ -18,6 +18,7 @@ from headrace.table.delta.table_store import TableStore
 from headrace.table.maintenance import stored_objects
 from headrace.table.maintenance.vacuum import vacuum_table
 from headrace.table.replay.comparison import Output, compare_outputs
+from tests.support.expected_failures import build_xfail_param
 from tests.support.table_jobs import start_job
 
 pytestmark = pytest.mark.slow
@@ -78,6 +79,77 @@ def test_input_that_is_processed_again_keeps_its_objects(run_job, tmp_path):
     vacuum_table(tmp_path / "table", retention_hours=0)
 
     assert list_objects(tmp_path / "files") == read_uris(tmp_path / "table")
+
+
+@pytest.fixture
+def run_version(cluster, tmp_path):
+    """A function that runs the inputs "a" and "b", of which "a" has `images`, or fails for None."""
+
+    def split_images(row):
+        yield from ({"image": image} for image in row["images"])
+
+    def run(images, convert=str):
+        items = [{"input_id": "a", "images": images}, {"input_id": "b", "images": [b"other"]}]
+        rows = hr.from_items(items).flat_map(split_images)
+        rows = rows.store_files("image", tmp_path / "files", ".jpg")
+        rows = rows.map(lambda row: {"image": convert(row["image"])})
+        cluster.client.submit(rows.write_delta(tmp_path / "table", max_error_rate=1)).wait()
+
+    return run
+
+
+def read_contents(root):
+    return {Path(uri).read_bytes() for uri in list_objects(root)}
+
+
+@pytest.mark.parametrize("images", [[b"kept", b"redacted"], [b"kept"], [], None])
+def test_vacuum_erases_the_old_objects_of_an_input_that_has_an_outcome_again(
+    run_version, tmp_path, images
+):
+    run_version([b"kept", b"secret"])
+    hr.delete_inputs(tmp_path / "table", ["a"])
+    run_version(images)
+
+    vacuum_table(tmp_path / "table", retention_hours=0)
+
+    assert read_contents(tmp_path / "files") == {b"other", *(images or ())}
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [
+        pytest.param(lambda uri: [{"key": "abc" + Path(uri).stem}], id="nested"),
+        pytest.param(str.encode, id="bytes"),
+        build_xfail_param(
+            str.upper, reason="the rows name no object", raises=pytest.fail.Exception
+        ),
+    ],
+)
+def test_vacuum_recognizes_the_objects_that_rows_name_in_another_form(
+    run_version, tmp_path, convert
+):
+    run_version([b"kept", b"secret"], convert)
+    hr.delete_inputs(tmp_path / "table", ["a"])
+    run_version([b"kept"], convert)
+
+    vacuum_table(tmp_path / "table", retention_hours=0)
+
+    assert read_contents(tmp_path / "files") >= {b"kept", b"other"}
+    if b"secret" in read_contents(tmp_path / "files"):
+        pytest.fail("a deleted object remains")
+
+
+def test_vacuum_keeps_the_objects_of_an_output_that_was_replaced_after_the_deletion(
+    run_version, tmp_path
+):
+    run_version([b"secret"])
+    hr.delete_inputs(tmp_path / "table", ["a"])
+    run_version([b"second"])
+    run_version([b"third"])
+
+    vacuum_table(tmp_path / "table", retention_hours=0)
+
+    assert read_contents(tmp_path / "files") == {b"other", b"second", b"third"}
 
 
 @pytest.mark.parametrize("is_processed_again", [False, True])
