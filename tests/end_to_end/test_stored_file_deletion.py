@@ -172,6 +172,7 @@ def test_only_the_removal_of_an_outcome_restarts_the_retention(
 
 def test_job_during_a_paused_vacuum_names_no_object_that_it_deletes(run_job, tmp_path, monkeypatch):
     def run_job_and_list(*arguments):
+        monkeypatch.setattr(stored_objects, "_list_objects", list_paths)
         assert run_job("ab").committed_count == 1
         return list_paths(*arguments)
 
