@@ -56,12 +56,12 @@ list of takedowns restarted the retention every week, so nothing was ever erased
 
 **Cause.** It skipped every input with an outcome, because the new rows can name the same objects.
 
-**Fix.** For such an input it erases the objects that are older than the deletion and whose digest occurs nowhere in the bytes of its current rows. Later objects stay, since retained versions may name them.
-The comparison of times spans two stores, so skew can keep an object, but never erases one that a current row names.
+**Fix.** For such an input, it erases the objects that are older than the deletion, unless their path or their bare digest occurs in the bytes of its current rows.
+Later objects stay, since retained versions may name them. The comparison of times spans two stores, so skew can keep an object. If the input has rows and none names any of its objects, a later stage may have
+encoded the URIs, so `vacuum` keeps all and names the directory.
 
-**Rejected.** Raising the generation at each deletion needs no reading. But it would erase live objects whenever the list outlasts its deletion, as after a failed commit or a restore, and it would not repair pending deletions.
+**What failed.** An unchanged object whose URI a stage has encoded, beside another that it has not, looks unused and is erased. Raising the generation at each deletion closed that gap, because the next output then has objects of its own.
+But the next replay stored the objects of other inputs again, which nothing erases, and it refused every unchanged pipeline that encodes its URIs. Such a pipeline is otherwise refused only after an erasure.
+The generation also cannot replace the search, since a deletion's list can outlast a failed commit or a restore.
 
-**What stays open.** If the input has rows, and none has a digest of its objects, a later stage may have encoded the URIs in any way. Erasing could then lose committed data, so `vacuum` keeps them and names the directory.
-A pipeline that keeps one URI as text and encodes another under the same root is not recognized as such, and loses the unchanged objects of the second for a deleted input.
-
-**Cost.** `vacuum` reads the rows of those inputs once for each root.
+**Cost.** `vacuum` reads the rows of those inputs once for each root. The gap above is new, and needs a deleted input that was processed again.

@@ -13,6 +13,7 @@ import headrace as hr
 from headrace.errors import FencedError
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_store
+from headrace.table.commit.deleted_files import DeletedIds, record_deleted_files
 from headrace.table.commit.job_result import write_result
 from headrace.table.delta.table_store import TableStore
 from headrace.table.maintenance import stored_objects
@@ -137,6 +138,32 @@ def test_vacuum_recognizes_the_objects_that_rows_name_in_another_form(
     assert read_contents(tmp_path / "files") >= {b"kept", b"other"}
     if b"secret" in read_contents(tmp_path / "files"):
         pytest.fail("a deleted object remains")
+
+
+@pytest.mark.xfail(reason="no row seems to name it", strict=True, raises=AssertionError)
+def test_vacuum_keeps_an_unchanged_object_whose_name_is_encoded_beside_another(
+    run_version, tmp_path
+):
+    def encode_one_name(uri):
+        return uri.upper() if Path(uri).read_bytes() == b"encoded" else uri
+
+    run_version([b"encoded", b"secret"], encode_one_name)
+    hr.delete_inputs(tmp_path / "table", ["a"])
+    run_version([b"encoded", b"redacted"], encode_one_name)
+
+    vacuum_table(tmp_path / "table", retention_hours=0)
+
+    assert b"encoded" in read_contents(tmp_path / "files")
+
+
+def test_vacuum_keeps_the_objects_of_a_deletion_that_has_not_committed(run_job, tmp_path):
+    run_job("ab")
+    record_deleted_files(TableStore(str(tmp_path / "table")), DeletedIds({"a"}, {"a"}))
+    run_job("abc")
+
+    vacuum_table(tmp_path / "table", retention_hours=0)
+
+    assert read_uris(tmp_path / "table") <= list_objects(tmp_path / "files")
 
 
 def test_vacuum_keeps_the_objects_of_an_output_that_was_replaced_after_the_deletion(

@@ -4,7 +4,7 @@ import logging
 import math
 import os
 from functools import partial
-from itertools import compress
+from itertools import chain, compress
 
 from headrace.storage.interface import ObjectInfo
 from headrace.table.commit.deleted_files import DELETION_DIRECTORY, read_erasable_ids
@@ -13,7 +13,7 @@ from headrace.table.commit.job_owner import fence_job, get_last_epoch
 from headrace.table.commit.records import Outcome
 from headrace.table.delta.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
 from headrace.table.index.search import search_index
-from headrace.table.maintenance.named_objects import find_named_digests, parse_digest
+from headrace.table.maintenance.named_objects import find_named_paths
 from headrace.table.reading.inspection import TableSnapshot
 from headrace.table.writing.shared_directory import SharedDirectory
 from headrace.table.writing.stored_files import (
@@ -129,17 +129,15 @@ def _select_erasable_paths(
 
     `deletion_times_s` is infinite for an input without an outcome.
     """
-    digests_by_id = {
-        input_id: {parse_digest(info.path) for info in listings[input_id]}
+    paths_by_id = {
+        input_id: [info.path for info in listings[input_id]]
         for input_id, time_s in deletion_times_s.items()
         if any(info.modified_s <= time_s < math.inf for info in listings[input_id])
     }
-    named_digests: set[bytes] = set()
-    if digests_by_id:
-        all_digests = set[bytes]().union(*digests_by_id.values())
-        named_digests = find_named_digests(table.uri, list(digests_by_id), all_digests)
+    paths = chain.from_iterable(paths_by_id.values())
+    named_paths = find_named_paths(table.uri, list(paths_by_id), paths) if paths_by_id else set()
     # Their rows may have the names in another encoding.
-    unknown_ids = {key for key, digests in digests_by_id.items() if not digests & named_digests}
+    unknown_ids = {key for key, items in paths_by_id.items() if named_paths.isdisjoint(items)}
     unknown_ids &= ids_with_rows
     if unknown_ids:
         logger.warning(
@@ -153,6 +151,5 @@ def _select_erasable_paths(
         for input_id, listing in listings.items()
         if input_id not in unknown_ids
         for info in listing
-        if info.modified_s <= deletion_times_s[input_id]
-        and not (input_id in digests_by_id and parse_digest(info.path) in named_digests)
+        if info.modified_s <= deletion_times_s[input_id] and info.path not in named_paths
     ]
