@@ -31,16 +31,25 @@ def list_packet_ranges(data):
         return [(packet.pos, packet.size) for packet in container.demux() if packet.size]
 
 
+@pytest.mark.parametrize("percentage", [50, 80])
 @pytest.mark.parametrize("options", [{}, {"fps": 25}, {"tolerate_damage": True}], ids=repr)
 @pytest.mark.parametrize("container_format", ["mpegts", "hevc"])
-def test_truncated_hevc_recording_gives_no_partial_frame(container_format, options):
+def test_truncated_hevc_recording_gives_no_partial_frame(container_format, options, percentage):
     data = encode_hevc(container_format)
     expected_frames = set(list_frames(data))
 
     for index, (offset, size_bytes) in enumerate(list_packet_ranges(data)[1:], 1):
-        frames = list_frames(data[: offset + size_bytes * 4 // 5], **options)
+        frames = list_frames(data[: offset + size_bytes * percentage // 100], **options)
 
         assert len(frames) == index and set(frames) <= expected_frames
+
+
+@pytest.mark.parametrize("container_format", ["mpegts", "hevc"])
+def test_truncated_hevc_recording_has_only_frames_of_the_whole_one(container_format):
+    expected_frames, recordings = truncate_recording("libx265", container_format=container_format)
+
+    for data in recordings:
+        assert set(list_frames(data)) <= {frame.tobytes() for frame in expected_frames}
 
 
 @pytest.mark.parametrize("parameters", ["bframes=3", "hash=1:aud=1", "temporal-layers=2:wpp=0"])
