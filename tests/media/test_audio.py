@@ -51,8 +51,8 @@ def test_adpcm_windows_are_contiguous(codec):
 
 
 @pytest.mark.parametrize("sample_type", ["uint8", "int16", "int32"])
-@pytest.mark.parametrize("channel_count", [6, 9, 16, 64])
-def test_channels_without_a_layout_are_averaged(channel_count, sample_type):
+@pytest.mark.parametrize("channel_count", [9, 11, 32, 64])
+def test_channels_that_ffmpeg_cannot_mix_are_averaged(channel_count, sample_type):
     limits = np.iinfo(sample_type)
     samples = np.full((16_000, channel_count), (limits.min + limits.max + 1) // 2, sample_type)
     samples[:, 3] = limits.min
