@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from headrace.errors import MediaError
+from headrace.units import MIB
 from tests.media.test_last_packets import list_frames
 from tests.support.media_files import build_noise, encode_video
 
@@ -19,6 +20,14 @@ def test_binary_data_after_nut_is_ignored(seed):
     data = encode_nut()
 
     assert list_frames(data + np.random.default_rng(seed).bytes(60_000)) == list_frames(data)
+
+
+# With the first size, the index spans two of the blocks in which the file is searched.
+@pytest.mark.parametrize("trailer_bytes", [MIB - 10, MIB + 1, 3 * MIB])
+def test_trailer_of_any_size_is_ignored(trailer_bytes):
+    data = encode_nut()
+
+    assert list_frames(data + np.random.default_rng(10).bytes(trailer_bytes)) == list_frames(data)
 
 
 @pytest.mark.parametrize("start", [0, 60])
