@@ -16,4 +16,4 @@
 YCgCo, ICtCp and similar ones have none, so their entry names the matrix. `tests/media/test_color_matrices.py` tests both.
 
 **Multichannel PCM in Matroska** is averaged, whereas the `ffmpeg` command guesses 5.1 and drops the fourth channel. The manual promised the latter, and was corrected instead of the code:
-a 5.1 mix and six microphones have the same header there, the guess would lose a microphone, and a change would make replay refuse existing tables.
+a 5.1 mix and six microphones have the same header there, the guess would lose a microphone, and a change would make replay refuse existing tables. [That was reversed](channels-without-a-layout.md).

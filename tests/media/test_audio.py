@@ -66,6 +66,36 @@ def test_channels_that_ffmpeg_cannot_mix_are_averaged(channel_count, sample_type
     np.testing.assert_allclose(row["samples"], np.full(16_000, -1 / channel_count), atol=1e-6)
 
 
+def encode_constant_channels(container_format, layout_name):
+    """Channel `index` has the value 100 * 2 ** `index`."""
+    file, layout = io.BytesIO(), av.AudioLayout(layout_name)
+    samples = np.tile(100 * 2 ** np.arange(layout.nb_channels, dtype=np.int16), (1, 16_000))
+    frame = av.AudioFrame.from_ndarray(samples, "s16", layout)
+    frame.sample_rate, frame.pts = 16_000, 0
+    with open_output(file, container_format) as container:
+        stream = container.add_stream("pcm_s16le", rate=16_000, layout=layout)
+        container.mux(stream.encode(frame) + stream.encode())
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("container_format", ["matroska", "nut"])
+@pytest.mark.parametrize("layout_name", ["2.1", "4.0", "5.0", "5.1", "6.1", "7.1"])
+def test_channels_without_a_layout_are_mixed_as_the_default_layout(layout_name, container_format):
+    (row,) = decode_audio(encode_constant_channels(container_format, layout_name))
+    (expected_row,) = decode_audio(encode_constant_channels("wav", layout_name))
+
+    np.testing.assert_allclose(row["samples"], expected_row["samples"], atol=1e-6)
+
+
+@pytest.mark.parametrize("layout_name", ["5.1", "5.1.2"])
+def test_low_frequency_channel_is_not_in_the_mix(layout_name):
+    data = encode_constant_channels("wav", layout_name)
+    changed_data = data.replace(np.int16([400, 800]).tobytes(), np.int16([400, 0]).tobytes())
+
+    assert changed_data != data
+    np.testing.assert_equal(decode_audio(changed_data), decode_audio(data))
+
+
 def test_sample_rate_and_layout_change_in_mid_stream():
     data = encode_audio(build_tone(1, 48_000), 48_000, "adts", "aac") + encode_audio(
         build_tone(1, 32_000).repeat(2, axis=0), 32_000, "adts", "aac"

@@ -57,3 +57,10 @@ def test_fragmented_recording_may_stop_within_a_sample():
 def test_one_of_several_substreams_does_not_pass_for_the_track():
     with pytest.raises(MediaError):
         count_samples(read_iamf_file("ambisonic"))
+
+
+@pytest.mark.parametrize("options", [{}, {"end_column": "end"}], ids=repr)
+@pytest.mark.parametrize("name", ["ambisonic", "ambisonic_fragmented", "surround_fragmented"])
+def test_track_with_several_substreams_gives_an_error_that_names_them(name, options):
+    with pytest.raises(MediaError, match="several substreams"):
+        list(AudioDecoder(**options)({"data": read_iamf_file(name), "end": 0.05}))

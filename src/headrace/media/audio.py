@@ -3,7 +3,6 @@
 import collections
 import itertools
 import math
-import re
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack
@@ -24,7 +23,7 @@ from headrace.storage.object_copies import use_copy
 from headrace.storage.reader import is_remote_file
 
 if TYPE_CHECKING:
-    from av import AudioFrame
+    from av import AudioFrame, AudioLayout
 
     from headrace.media.container.streams import OpenStream
 
@@ -40,8 +39,6 @@ _MIN_LOOKAHEAD_S = 1.0
 # No output of the resampler depends on input that is this much later.
 _MAX_FILTER_S = 0.1
 _SAMPLE_BYTES = 4
-# FFmpeg refuses to mix other layouts, or omits some of their channels.
-_DOWNMIXED_LAYOUT = re.compile(r"mono|stereo|[12] channels|(quad|[2-7]\.[01])(\(.*\))?")
 
 
 @dataclass(eq=False)
@@ -132,6 +129,10 @@ class AudioDecoder(Decoder):
             raise MediaError(
                 "the file has no audio stream. Pass if_missing='skip' to give it no rows."
             )
+        if source and source.is_iamf_substream:
+            damage.report_damage(
+                "the file's IAMF audio has several substreams, which FFmpeg cannot mix"
+            )
         return source
 
     def _count_samples(self, duration_s: float) -> int:
@@ -157,8 +158,10 @@ class AudioDecoder(Decoder):
             resampler = AudioResampler(
                 "flt", "mono", self.sample_rate, options={"rematrix_maxval": "1"}, threads=1
             )
-            has_downmix = _DOWNMIXED_LAYOUT.fullmatch(layout_name)
+            has_downmix = None
             for block in blocks:
+                if has_downmix is None:
+                    has_downmix = layout_name in ("mono", "stereo") or _has_downmix(block.layout)
                 yield from resampler.resample(block if has_downmix else _average_channels(block))
             yield from resampler.resample(None)
 
@@ -168,6 +171,21 @@ def _is_image(file: BinaryIO) -> bool:
 
     # FFmpeg reads GIF files, so it has refused this one for damage.
     return (header := read_image_header(file)) is not None and header[0] != "GIF"
+
+
+def _has_downmix(layout: "AudioLayout") -> bool:
+    """Return whether FFmpeg can mix `layout`. For a plain channel count, it assumes a default."""
+    import av
+    import av.logging
+
+    frame = av.AudioFrame("flt", layout, 1)
+    frame.sample_rate = MIN_SAMPLE_RATE
+    try:
+        with av.logging.Capture():
+            av.AudioResampler("flt", "mono", threads=1).resample(frame)
+    except av.FFmpegError:
+        return False
+    return True
 
 
 def _average_channels(frame: "AudioFrame") -> "AudioFrame":

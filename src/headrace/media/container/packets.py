@@ -433,14 +433,14 @@ class StreamDecoder:
             if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":
                 # The demuxer strips the header of each IAMF sample.
                 has_all_packets = self._packet_count == len(stream.index_entries)
-                if has_all_packets and source.is_complete_iamf_track:
+                if has_all_packets and source.is_iamf:
                     return None
                 return f"its {stream.type} stream has {self._size_bytes} of {indexed_bytes} bytes"
         elif source.format_name == "mov" and not self._is_video:
             file_bytes = source.file.seek(0, io.SEEK_END)
             count = sum(entry.pos + entry.size <= file_bytes for entry in stream.index_entries)
             # The demuxer skips an IAMF sample whose header is invalid, or stops at it.
-            if self._packet_count < count and source.is_complete_iamf_track:
+            if self._packet_count < count and source.is_iamf:
                 return f"its audio stream has {self._packet_count} of {count} packets"
         elif source.format_name == "mxf" and self._is_video:
             if self._packet_count < (stream.duration or 0):

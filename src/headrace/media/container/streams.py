@@ -107,13 +107,24 @@ class OpenStream:
                 return build_edited_track(file, stream, copy.streams[stream.index], edits)
 
     @property
-    def is_complete_iamf_track(self) -> bool:
-        """Whether the stream is the only substream of an IAMF track, and so has all channels."""
-        has_substreams = any(s.disposition & Disposition.dependent for s in self.container.streams)
-        if self.format_name != "mov" or self.stream.type != "audio" or has_substreams:
+    def is_iamf(self) -> bool:
+        """Whether the stream is the first or only substream of an IAMF track."""
+        if self.format_name != "mov" or self.stream.type != "audio":
             return False
         with preserve_offset(self.file):
             return read_sample_format(self.file, self.stream.index) == b"iamf"
+
+    @property
+    def is_iamf_substream(self) -> bool:
+        """Whether the stream has only some channels of an IAMF track."""
+        if self.format_name != "mov":
+            return False
+        streams = self.container.streams
+        indices = [
+            stream.index for stream in streams if Disposition.dependent in stream.disposition
+        ]
+        # The first substream is not marked if it is a layer or an element of its own.
+        return self.stream.index in indices or (self.stream.index + 1 in indices and self.is_iamf)
 
     def follows_jump(self, packet_index: int) -> bool:
         """Return whether an edit continues elsewhere in the track with the packet at that index."""
