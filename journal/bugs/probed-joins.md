@@ -13,6 +13,7 @@ That found all 20 joins of recordings of 20 and 240 s in four encodings. Of 24 s
 **Cost.** A probe of 18 MB of MPEG-TS makes 28 requests for 6.0 MB, of which the samples take about 0.6 MB.
 
 **Still open.** A step back that is shorter than the time between two samples is missed, and so is a jump that is smaller than the variation of the bit rate. Finding every one takes all packets, which a probe must not read.
+No sampling can: the bytes between two samples may be replaced by equally many that hold one more recording and restart the clock, and every byte that the probe reads stays the same.
 
 ## Frame rate
 
@@ -24,5 +25,5 @@ That found all 20 joins of recordings of 20 and 240 s in four encodings. Of 24 s
 
 **Test.** `tests/media/test_probed_joins.py`.
 
-An independent test found that a regular interval of over 10 s counts as a jump, and that a DTS after a seek in MPEG-PS can be a frame early. Both give a null duration for one recording, and are not fixed.
+An independent test found that a regular interval of over 10 s counts as a jump, and that a DTS after a seek in MPEG-PS can be a frame early. Both gave a null duration for one recording, until [the duration was measured](mpeg-durations.md).
 It also found `fps` = 90000, FFmpeg's guess from the time base, when the first frame lies beyond 5 MB. That is now null.

@@ -30,6 +30,7 @@ from headrace.media.validation.declared_size import (
 )
 from headrace.media.validation.last_packet import UNFRAMED_FORMATS, find_partial_packet
 from headrace.media.validation.later_recordings import (
+    has_earlier_recording,
     has_equal_live_recordings,
     has_later_recording,
 )
@@ -428,6 +429,8 @@ class StreamDecoder:
             return f"the packet at byte {offset} has an invalid header"
         if self._last_offset and has_later_recording(source, self._last_offset):
             return f"FFmpeg cannot continue its {stream.type} with the stream of a later recording"
+        if has_earlier_recording(source):
+            return f"FFmpeg cannot prepend the {stream.type} stream of an earlier recording"
         if source.format_name in ("mov", "avi") and source.has_declared_size:
             indexed_bytes = sum(entry.size for entry in stream.index_entries)
             if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":

@@ -15,6 +15,7 @@ from av.container import InputContainer
 from headrace.errors import MediaError
 from headrace.media.container.files import preserve_offset
 from headrace.media.container.streams import (
+    OpenStream,
     hide_excess,
     measure_excess,
     open_headers,
@@ -27,11 +28,8 @@ from headrace.media.probe.frame_rate import (
     measure_frame_rate,
 )
 from headrace.media.probe.headers import FFMPEG_MUXER_NAME, copy_header, open_sparse_reader
-from headrace.media.probe.joins import (
-    has_clock_restart,
-    has_later_fragments,
-    has_later_matroska_file,
-)
+from headrace.media.probe.joins import has_later_fragments, has_later_matroska_file
+from headrace.media.probe.mpeg_duration import measure_mpeg_duration
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import ASF_SIGNATURE, read_at
 
@@ -112,8 +110,7 @@ def _describe_file(
     container: InputContainer, file: BinaryIO, find_rate: Callable[[Any], Any]
 ) -> MediaProperties:
     properties = _correct_rate(_describe_container(container, file, find_rate), container, file)
-    is_joined = properties.duration_s and _has_restart(container)
-    return properties._replace(duration_s=None) if is_joined else properties
+    return properties._replace(duration_s=_correct_duration(properties.duration_s, container, file))
 
 
 def _correct_rate(
@@ -128,13 +125,17 @@ def _correct_rate(
         return properties._replace(fps=correct_field_rate(video, properties.fps))
 
 
-def _has_restart(container: InputContainer) -> bool:
+def _correct_duration(
+    duration_s: float | None, container: InputContainer, file: BinaryIO
+) -> float | None:
+    """Return None for joined recordings, of which `duration_s` describes only one."""
     stream = select_stream(None, container, "video") or select_stream(None, container, "audio")
-    if stream is None:
-        return False
-    if container.format.name.startswith("mov"):
-        return not stream.frames and has_later_fragments(stream)
-    return container.format.name in _MPEG_FORMATS and has_clock_restart(container, stream)
+    if stream is None or not duration_s:
+        return duration_s
+    if container.format.name in _MPEG_FORMATS:
+        return measure_mpeg_duration(OpenStream(file, container, stream, None, []), duration_s)
+    is_fragmented = container.format.name.startswith("mov") and not stream.frames
+    return None if is_fragmented and has_later_fragments(stream) else duration_s
 
 
 def _read_image_header(file: BinaryIO) -> MediaProperties | None:
