@@ -71,7 +71,6 @@ def test_frame_rate_is_not_that_of_the_clock_if_no_frame_is_read():
     assert measure_frame_rate(SimpleNamespace(container=container, **rates)) is None
 
 
-@pytest.mark.xfail(strict=True, reason="an interval counts as a jump", raises=AssertionError)
 def test_time_lapse_has_a_duration():
     data = encode_video(
         build_noise(10), container_format="mpegts", timestamps=range(0, 10 * 300, 300)
