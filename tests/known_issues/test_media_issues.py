@@ -16,8 +16,11 @@ from headrace.storage.reader import open_version
 from tests.media.test_damaged_files import overwrite_near_packet
 from tests.media.test_iamf import SAMPLE_COUNT, count_samples, read_iamf_file
 from tests.media.test_image_structure import decode_image, encode_image
+from tests.media.test_last_packets import encode_hevc as encode_short_hevc
+from tests.media.test_last_packets import list_packet_ranges
 from tests.media.test_output_order import encode_hevc, list_frames
 from tests.media.test_packet_counts import SEI_PAYLOAD, decode_rows, insert_units
+from tests.media.test_probed_joins import build_still_pictures
 from tests.media.test_read_amplification import encode_with_audio
 from tests.media.test_removed_ranges import remove_ranges
 from tests.media.test_timestamps import encode_with_late_frames, list_times
@@ -231,3 +234,53 @@ def test_hevc_has_only_frames_of_its_source_after_256_removed_frames():
 @pytest.mark.xfail(reason="FFmpeg does not mix the substreams", strict=True, raises=MediaError)
 def test_iamf_track_with_several_substreams_is_decoded():
     assert count_samples(read_iamf_file("ambisonic")) == SAMPLE_COUNT
+
+
+def encode_without_frame(dropped_index):
+    """Return MPEG-PS whose frames all lie in one PES packet, and their times."""
+    indices = [index for index in range(12) if index != dropped_index]
+    data = encode_video(
+        build_still_pictures(len(indices)),
+        container_format="vob",
+        timestamps=indices,
+        codec_attributes={"max_b_frames": 0, "options": {"qp": "30"}},
+    )
+    return data, [index / 25 for index in indices]
+
+
+def test_mpeg_ps_does_not_record_which_frame_was_dropped():
+    assert encode_without_frame(5)[0] == encode_without_frame(8)[0]
+
+
+@pytest.mark.xfail(reason="these frames have no timestamps", strict=True, raises=AssertionError)
+def test_frames_of_mpeg_ps_keep_their_times_after_a_dropped_frame():
+    data, expected_times_s = encode_without_frame(5)
+
+    assert list_times(data) == pytest.approx(expected_times_s)
+
+
+@pytest.mark.xfail(reason="a raw stream has no timestamps", strict=True, raises=AssertionError)
+def test_last_frame_of_a_raw_stream_keeps_its_time_without_its_b_frames():
+    data = encode_short_hevc("hevc")
+    first_b_frame_offset, _ = list_packet_ranges(data)[2]
+
+    assert list_times(data[:first_b_frame_offset]) == pytest.approx([0, 0.16])
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        0,
+        build_xfail_param(24, reason="it looks like a damaged frame", raises=MediaError),
+        build_xfail_param(128, reason="it passes for a frame"),
+    ],
+)
+def test_binary_data_after_nut_without_an_index_is_ignored(seed):
+    data = encode_video(
+        build_noise(14),
+        container_format="nut",
+        codec="ffv1",
+        container_options={"write_index": "0"},
+    )
+
+    assert count_frames(data + np.random.default_rng(seed).bytes(60_000)) == 14
