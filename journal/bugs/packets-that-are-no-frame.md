@@ -11,6 +11,13 @@
 
 Ending the plan at every packet without a slice was built first. Damaged packets have none either, so the damage of a long recording could no longer be proven locally.
 
-**Cost.** Progressive H.264 whose parameters allow fields, such as x264's `fake-interlaced`, is now decoded in full. With `trust_index=True`, metadata packets that are not decoded still count as frames.
+**Cost.** Progressive H.264 whose parameters allow fields, such as x264's `fake-interlaced`, is now decoded in full.
+
+## With `trust_index=True`
+
+Packets that are not decoded are not read, so metadata packets still counted as frames. At a constant rate, such a packet divides a frame interval, which the index shows.
+If the shortest interval is at most half of the median, the heads of its two packets are read, and metadata ends the plan. That costs nothing at a constant rate, and otherwise up to 32 KiB per part.
+
+**No fix for the rest.** A metadata packet that has a whole interval of its own, or lies in a variable rate, has the index entry of a small picture. Only its bytes differ, and reading all packets is what omitting the option does.
 
 **Test.** `tests/media/test_packet_counts.py`.

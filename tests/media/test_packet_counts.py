@@ -7,8 +7,10 @@ import pytest
 
 from headrace.errors import MediaError
 from headrace.media.video import VideoDecoder
+from headrace.storage.reader import open_version
 from tests.support.field_coding import encode_fields
 from tests.support.media_files import build_noise, copy_packets, encode_video
+from tests.support.media_parts import StoredObject, build_parts, decode_parts
 
 SELECTIONS = [{"fps": 1}, {"keyframes_only": True}, {"frame_count": 5}]
 SEI_PAYLOAD = bytes([5, 40, *range(1, 41), 0x80])
@@ -75,6 +77,19 @@ def list_parameter_sets(record):
 )
 def test_packet_without_a_picture_is_no_frame_and_no_damage(codec, list_units, container_format):
     check_selections(insert_units(codec, container_format, list_units), 75)
+
+
+@pytest.mark.parametrize("is_split", [False, True])
+@pytest.mark.parametrize(("codec", "header"), [("libx264", b"\6"), ("libx265", b"\x4e\1")])
+def test_trusted_index_does_not_count_a_packet_between_two_frames(codec, header, is_split):
+    data = insert_units(codec, "mp4", lambda _: [header + SEI_PAYLOAD])
+    decoder = VideoDecoder(keyframes_only=True, trust_index=True)
+    row = {"data": open_version(StoredObject(data))}
+
+    rows = decode_parts(decoder, row, build_parts(decoder, row) if is_split else [row])
+
+    expected_indices = [item[0] for item in decode_rows(data, keyframes_only=True)]
+    assert [item["frame_index"] for item in rows] == expected_indices
 
 
 @pytest.mark.parametrize("unit_type", [6, 7, 8, 12])

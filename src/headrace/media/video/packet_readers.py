@@ -12,8 +12,13 @@ from numpy.typing import NDArray
 from headrace.media.container.cuts import MAX_REORDER_DEPTH
 from headrace.media.container.demuxing import demux_stream
 from headrace.media.container.streams import OpenStream
-from headrace.media.validation.bitstream import MPEG_CODECS, PACKET_HEAD_BYTES, PARSED_CODECS
-from headrace.media.validation.order_counts import OrderCount
+from headrace.media.validation.bitstream import (
+    MPEG_CODECS,
+    PACKET_HEAD_BYTES,
+    PARSED_CODECS,
+    HeaderParser,
+)
+from headrace.media.validation.order_counts import ORDER_COUNT_CODECS, OrderCount
 from headrace.media.validation.output_order import is_h264_reordered
 from headrace.media.validation.parameter_sets import ParameterTracker
 from headrace.media.validation.trailers import build_packet
@@ -104,6 +109,8 @@ def _inspect_ranges(
     if is_h264 and not plan.is_reordered and trust_index and not plan.inspected_range.start:
         # The first pictures of one encode show whether it has B-frames.
         is_read[: min(MAX_REORDER_DEPTH, plan.inspected_range.stop)] = True
+    if trust_index and decoder.name in ORDER_COUNT_CODECS:
+        _inspect_shortest_interval(file, decoder, plan)
     indices = np.flatnonzero(is_read)
     sizes = np.where(is_decoded, table.sizes, np.minimum(table.sizes, PACKET_HEAD_BYTES))
     ranges = ((int(table.offsets[index]), int(sizes[index])) for index in indices)
@@ -132,6 +139,23 @@ def _inspect_ranges(
                 raise PlanMismatchError("the packets after a join give no frames", pts)
             previous = count, rank
         yield index, data
+
+
+def _inspect_shortest_interval(file: BinaryIO, decoder: Any, plan: DecodingPlan) -> None:
+    """A packet without a picture divides a frame interval, and one part is at most half of it."""
+    table, start = plan.table, plan.inspected_range.start
+    # The last packet shifts no frame.
+    pts = table.pts[start : min(plan.inspected_range.stop, len(table.pts) - 1)]
+    order = np.argsort(pts)
+    intervals = np.diff(pts[order])
+    if not len(intervals) or 2 * intervals.min() > np.median(intervals) + 1:
+        return
+    indices = sorted(start + order[intervals.argmin() :][:2])
+    ranges = ((int(table.offsets[i]), min(int(table.sizes[i]), PACKET_HEAD_BYTES)) for i in indices)
+    parser = HeaderParser(decoder)
+    for index, data in zip(indices, iterate_ranges(file, ranges), strict=True):
+        if parser.has_only_metadata(data):
+            raise PlanMismatchError("a packet has no picture", int(table.pts[index]))
 
 
 def _build_packet(plan: DecodingPlan, index: int, data: bytes) -> "av.Packet[Any]":
