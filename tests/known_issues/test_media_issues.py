@@ -186,11 +186,17 @@ def test_duration_is_the_sum_or_null_if_the_clock_steps_back_between_samples():
 
 @pytest.mark.xfail(reason="the index has no packet types", strict=True, raises=AssertionError)
 def test_trusted_index_does_not_count_packets_without_a_picture():
-    data = insert_units("libx264", "mp4", lambda _: [b"\6" + SEI_PAYLOAD])
+    def space_evenly(packets):
+        for index, packet in enumerate(packets):
+            packet.pts = packet.dts = 512 * index
+        return packets
+
+    data = insert_units("libx265", "mp4", lambda _: [b"\x4e\1" + SEI_PAYLOAD])
+    data = copy_packets(data, "mp4", space_evenly)
 
     rows = decode_rows(data, keyframes_only=True, trust_index=True)
 
-    assert [row[0] for row in rows] == [0, 25, 50]
+    assert rows == decode_rows(data, keyframes_only=True)
 
 
 @pytest.mark.xfail(reason="FFmpeg reports no missing slice", strict=False)
