@@ -121,3 +121,11 @@ def test_harmless_writes_of_a_subprocess_are_accepted(tmp_path, write_command, r
     )
 
     assert (status.row_count, status.error_count) == (ROW_COUNT, 0)
+
+
+def test_fetching_a_reused_file_fails_the_job(tmp_path):
+    rows = hr.from_items([0]).flat_map(build_writer(tmp_path))
+    pipeline = rows.map(lambda row: {"uri": row["path"]}).fetch().write_delta(tmp_path / "table")
+
+    with pytest.raises(hr.JobFailedError, match="Write one file per row"):
+        pipeline.run(memory="768MiB", cpus=1)

@@ -75,3 +75,15 @@ def test_truncation_by_a_subprocess_counts_once_and_only_for_its_path(tmp_path, 
     assert guard.list_written_paths(row) == ["frame"]
     guard.record_output(row, "x", 1)
     assert guard.list_written_paths(row) == []
+
+
+def test_stage_may_read_a_marked_file_that_its_subprocess_has_written(tmp_path):
+    writer, path = create_guard(tmp_path, "write"), tmp_path / "file"
+    for text in "ab":
+        writer.record_output(write_file(writer, path, text), "x", 1)
+    paths = TruncatedPaths(memoryview(bytearray(TRUNCATED_PATHS_BYTES)))
+    reader = ReusedFileGuard(tmp_path / "markers", [], lambda: "read", lambda _: None, paths)
+
+    paths.add_path(str(path))
+
+    reader.observe_open(str(path), os.O_RDONLY)

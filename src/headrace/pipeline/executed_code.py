@@ -49,7 +49,7 @@ def enable_code_digests(
     _reflection_names.update(reflection_names)
     if "__import__" in reflection_names:
         observe_import_calls()
-    set_digester(_compute_digests, named_references)
+    set_digester(_compute_digests, _is_local_module, named_references)
     return value
 
 

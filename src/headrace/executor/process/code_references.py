@@ -21,6 +21,7 @@ _ENGINE_PACKAGES = ("headrace", "cloudpickle")
 
 _import_function = builtins.__import__
 _digester: CodeDigester | None = None
+_is_local_module: Callable[[str], bool] | None = None
 # False in a client, which constructs stages for `take`.
 _is_observing = False
 _known_references: set[Reference] = set()
@@ -33,9 +34,13 @@ _definitions: dict[Reference, object] = {}
 _reference_counts: list[int] = []
 
 
-def set_digester(digester: CodeDigester, named_references: Iterable[Reference]) -> None:
-    global _digester
-    _digester = digester
+def set_digester(
+    digester: CodeDigester,
+    is_local_module: Callable[[str], bool],
+    named_references: Iterable[Reference],
+) -> None:
+    global _digester, _is_local_module
+    _digester, _is_local_module = digester, is_local_module
     _named_references.update(named_references)
 
 
@@ -95,7 +100,7 @@ def watch_definitions() -> Iterator[None]:
     _record_retained_definitions()
     yield
     _definitions.clear()
-    _definitions.update(_iterate_unnamed_definitions() if _digester and _is_observing else ())
+    _definitions.update(_iterate_unnamed_definitions() if _is_observing else ())
     _reference_counts[:] = map(sys.getrefcount, _definitions.values())
 
 
@@ -109,13 +114,10 @@ def _record_retained_definitions() -> None:
 
 
 def _iterate_unnamed_definitions() -> Iterator[tuple[Reference, object]]:
-    """Yield the top-level classes and functions of the loaded modules that are not installed."""
+    """Yield the top-level classes and functions of the loaded local modules."""
     for module_name, module in sys.modules.copy().items():
-        package = module_name.partition(".")[0]
-        is_installed = package in sys.stdlib_module_names or package in _ENGINE_PACKAGES
-        variables = vars(module) if type(module) is ModuleType and not is_installed else {}
-        if "-packages/" in str(variables.get("__file__") or "-packages/"):
-            continue
+        is_local = type(module) is ModuleType and _is_local_module and _is_local_module(module_name)
+        variables = vars(module) if is_local else {}
         for name, value in variables.copy().items():
             is_definition = issubclass(type(value), type | FunctionType)
             is_own = is_definition and getattr(value, "__module__", None) == module_name

@@ -1,6 +1,7 @@
 """The executor of the fetch stage."""
 
 import itertools
+import os
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -88,6 +89,8 @@ class FetchRunner:
                     f"fetch expects text in the column 'uri', but the row has {uri!r} there; "
                     f"its columns are {list(row)}"
                 )
+            if "://" not in uri:
+                self._context.reused_files.observe_open(uri, os.O_RDONLY)
             # Rows arrive in any order, so each becomes a segment of its own.
             source = create_child(segment, index, segment.row_count, 1)
             key = next(self._keys)

@@ -75,18 +75,15 @@ class ReusedFileGuard:
         """Raise `StageContractError` if the current stage is about to read a marked file."""
         if flags & os.O_TRUNC:
             _store_newest(self._written_paths, path, None)
-        elif not (flags & os.O_WRONLY or path in self._written_paths):
+        elif not flags & os.O_WRONLY and self._markers and not self._has_written(path):
             self._check_read(path)
 
     def list_written_paths(self, row: Row) -> list[str]:
         """Return the values of `row` that name a file which this executor has just written."""
         if not (self._written_paths or self._truncated_paths) or type(row) is not dict:
             return []
-        texts = [str(value) for value in row.values() if isinstance(value, str | PurePath)]
-        texts = [text for text in texts if len(text) <= _MAX_PATH_LENGTH]
-        for text in filter(self._truncated_paths.take_path, texts) if self._truncated_paths else ():
-            _store_newest(self._written_paths, text, None)
-        return [text for text in texts if text in self._written_paths]
+        texts = (str(value) for value in row.values() if isinstance(value, str | PurePath))
+        return [text for text in texts if len(text) <= _MAX_PATH_LENGTH and self._has_written(text)]
 
     def record_output(self, row: Row, input_id: str, attempt_id: int, stage_count: int = 0) -> None:
         """Note that `row` leaves for a queue, after the first `stage_count` stages or else all."""
@@ -101,6 +98,11 @@ class ReusedFileGuard:
                 if previous.checksum != content.checksum and not is_retry:
                     self._mark_path(path, stage_count or len(self._stage_names))
 
+    def _has_written(self, text: str) -> bool:
+        if self._truncated_paths and self._truncated_paths.take_path(text):
+            _store_newest(self._written_paths, text, None)
+        return text in self._written_paths
+
     def _mark_path(self, path: str, stage_count: int) -> None:
         marker_count = sum(count == stage_count for _, count in self._marked_paths)
         if marker_count < _MAX_MARKER_COUNT and (path, stage_count) not in self._marked_paths:
@@ -108,9 +110,7 @@ class ReusedFileGuard:
             self._markers.add_marker(path, self._stage_names[:stage_count])
 
     def _check_read(self, path: str) -> None:
-        if self._markers and (
-            text := self._markers.describe_conflict(path, self._get_stage_name())
-        ):
+        if text := self._markers.describe_conflict(path, self._get_stage_name()):
             error = StageContractError(text)
             self._report_error(error)
             raise error
