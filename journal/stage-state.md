@@ -51,6 +51,9 @@ The finished code against 187154c, in seconds, with three alternating runs on tw
 
 The first job pays for starting children. In the last, each round of retries replaces an executor, because the stage that fails is in another one.
 
+A child has not seen the input's earlier rows, so it keeps a duplicate that the executor would have dropped, and a later replay of that input has one row less. A stricter model gives the same difference, so the job is refused.
+The executor's own verdict cannot be used instead: a failed call that has recorded its key and one that has not both raise, and the first [then drops a row that is no duplicate](bugs/recorded-then-failed.md).
+
 ## Wrong guesses
 
 - **Any error of a used process confirms a failure.** A stage that asserts that it sees no key twice raises only because the process is used. An error now counts only if a

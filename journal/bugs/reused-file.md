@@ -37,10 +37,10 @@ The engine also made a fused program wrong: in a retry it ran a generator ahead,
 **Cost.** One more audit hook in executors with a user's code, one `access` per open for reading, and up to 32 KiB read per written file that a row names.
 
 **Fix for subprocesses and native code.** `ffmpeg -y` and `cv2.imwrite` raise no audit event, but the gate suspends their opens. The supervisor adds each truncated path to a set of 31 slots in the
-executor's status cell, which the executor consults for the text values of its rows. It also checks each gated read against the markers (`worker/observation/reused_file_monitor.py`).
+executor's status cell, which the executor consults for the text values of its rows. It also checks each gated read against the markers (`worker/observation/reused_file_monitor.py`), and `fetch` checks each local path.
 Deciding by content instead cannot work: two JPEG frames share a longer prefix than two states of a SQLite database. The cost is one `access` per gated open, and a CRC per text value once an executor has truncated any file.
 
-**Limit.** Without the gate, a truncation and an update in place by a subprocess leave the same inode, size and times, so only Python's opens count. `fetch` is not observed. A rename onto the path is accepted, since careful programs fill a cache that way. The marker is on one worker.
+**Limit.** Without the gate, a truncation and an update in place by a subprocess leave the same inode, size and times, so only Python's opens count. A rename onto the path is accepted, since careful programs fill a cache that way. The marker is on one worker.
 Rows that were committed before the job stopped may be wrong.
 
 **Tests.** `test_reused_files.py` in `tests/executor` and `tests/end_to_end`, and `tests/known_issues/test_program_files.py` for the limit.
