@@ -10,4 +10,4 @@
 
 Accepting an appearing or vanishing file after an exactly equal replay would let the first program pass between jobs. It would also let its twin mix two label sets, which [the record of missing files](lazy-weights.md) exists to prevent.
 
-**Remedies,** which the changelog lists: `volatile_files` for the first, and `volatile_columns` for the second.
+**Remedies,** which the changelog lists: `volatile_files` for the first, and `volatile_columns` for the second. With them, all 28 cases of the operator's tools pass, and the two workers store devices 0 and 1.
