@@ -34,7 +34,15 @@ None of 1,800 complete packets from nine sets of encoder options counted as part
 
 **Cost.** Four more decodes of one picture for each pass over such a file, and two for MPEG-2. For 4 s of 720p HEVC at `fps=1`, the CPU time rose from 40 to 55 ms.
 
-**Still open.** Of 892 truncations of pictures with two small slices, 46 keep a partial frame, nearly all within 13 bytes of the second slice's start. FFmpeg does not report a missing slice, and the bytes that follow change nothing.
+**Open at first.** Of 892 truncations of pictures with two small slices, 46 keep a partial frame, nearly all within 13 bytes of the second slice's start. FFmpeg does not report a missing slice, and the bytes that follow change nothing.
 The missing area is zero in a new decoder, but so is a valid green frame, which would be lost without an error. So that test was rejected.
+
+## A missing last slice
+
+If the last luma sample is zero, it is overwritten in the decoder's buffer, and the same decoder decodes the packet again. A whole picture has zero there again, and an incomplete one has what the buffer held.
+
+Of 3,766 truncations near the start codes of 24 recordings, with one to four slices and five pixel formats, 381 kept a partial frame, and now none does. None of 120 complete last pictures was lost, half of which end in black.
+
+**Cost.** One more decode of one picture for each pass over such a file, or two if that sample is zero.
 
 **Test.** `tests/media/test_last_packets.py`.

@@ -39,6 +39,8 @@ It is not in the product: the first variant refuses valid files, and with the se
 A later attempt wrote nothing into the buffers. It remembered the corner of each, and suspected a picture whose corner equals its buffer's previous content but not the previous frame's.
 In four clips of 150 frames it found 10 of 30 slices that ended early, and suspected up to 25 frames of a valid clip, each of which would need a second decode. Slice threads, which use the entry points of wavefronts, reported none of the 30.
 
+[Decoding one packet twice](partial-last-frame.md#a-missing-last-slice) has since told zeros from missing blocks. With the mark, that could find every such slice. It was not built: the writes into frames that a selection may still hold, and the larger pool, remain.
+
 ## Joins without the later recording's parameter sets
 
 28 HEVC joins, with 14 differences in the parameters and two contents, fall into these kinds:

@@ -62,6 +62,33 @@ def test_hevc_recording_keeps_a_complete_last_frame(parameters):
             assert len(list_frames(data[: offset + excess_bytes])) == index
 
 
+def encode_slices(pictures, pixel_format, parameters):
+    attributes = {"options": {"x265-params": f"log-level=none:pools=1:slices=2:{parameters}"}}
+    return encode_video(
+        pictures,
+        container_format="hevc",
+        codec="libx265",
+        pixel_format=pixel_format,
+        codec_attributes=attributes,
+    )
+
+
+@pytest.mark.parametrize("parameters", ["bframes=0", "keyint=1"])
+@pytest.mark.parametrize("pixel_format", ["yuv420p", "yuv420p10le"])
+def test_hevc_picture_without_its_last_slice_gives_no_frame(pixel_format, parameters):
+    data = encode_slices(build_noise(4, 138, 250), pixel_format, parameters)
+    expected_frames = list_frames(data)[:3]
+
+    for excess_bytes in range(12):
+        assert list_frames(data[: data.rindex(b"\0\0\1") + excess_bytes]) == expected_frames
+
+
+def test_complete_hevc_picture_may_end_with_zeros():
+    pictures = [picture * 0 for picture in build_noise(4, 138, 250)]
+
+    assert len(list_frames(encode_slices(pictures, "gbrp", "keyint=1:lossless=1"))) == 4
+
+
 @pytest.mark.parametrize("codec", ["mpeg1video", "mpeg2video"])
 def test_truncated_mpeg_recording_keeps_its_last_complete_frame(codec):
     _, recordings = truncate_recording(codec, container_format=codec)

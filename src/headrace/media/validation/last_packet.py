@@ -3,6 +3,7 @@
 Neither codec needs its reference pictures to parse a slice, so a new decoder can test the packet.
 """
 
+import operator
 import random
 import re
 import zlib
@@ -64,6 +65,8 @@ class _HevcTester:
         units = (*self._sequence_sets, *self._picture_sets.values())
         data = _RASL_HEADER.sub(_TRAILING_HEADER, _PARTIAL_HEADER.sub(b"", data)).rstrip(b"\0")
         data = b"".join(_START_CODE + unit for unit in units) + data
+        if _lacks_slice(data):
+            return True
         checksums = _compute_checksums(data)
         return any(_compute_checksums(data + suffix) != checksums for suffix in _SUFFIXES)
 
@@ -97,13 +100,45 @@ class _Mpeg2Tester:
         return True
 
 
+def _lacks_slice(data: bytes) -> bool:
+    """Return whether the last sample of an HEVC picture keeps the content of its buffer.
+
+    A new decoder's buffers are zero. In the second pass, each is marked or was a gray reference.
+    """
+    decoder = _create_hevc_decoder()
+    first_values = _mark_last_samples(_decode_alone(decoder, data))
+    if all(first_values):
+        return False
+    decoder.flush_buffers()
+    return any(map(operator.lt, first_values, _mark_last_samples(_decode_alone(decoder, data))))
+
+
+def _mark_last_samples(frames: list[Any]) -> list[int]:
+    """Overwrite the last luma sample of each frame, and return the previous values."""
+    values = []
+    for frame in frames:
+        plane, sample_bytes = frame.planes[0], (frame.format.components[0].bits + 7) // 8
+        end = (plane.height - 1) * plane.line_size + plane.width * sample_bytes
+        sample = memoryview(plane)[end - sample_bytes : end]
+        values.append(int.from_bytes(sample))
+        sample[:] = b"\1" * sample_bytes
+    return values
+
+
 def _compute_checksums(data: bytes) -> list[int]:
-    decoder = _create_decoder("hevc", flags="output_corrupt", skip_loop_filter="all")
+    frames = _decode_alone(_create_hevc_decoder(), data)
+    return [zlib.crc32(plane) for frame in frames for plane in frame.planes]
+
+
+def _decode_alone(decoder: Any, data: bytes) -> list[Any]:
     try:
-        frames = [*decoder.decode(build_packet(data)), *decoder.decode(None)]
+        return [*decoder.decode(build_packet(data)), *decoder.decode(None)]
     except av.FFmpegError:
         return []
-    return [zlib.crc32(plane) for frame in frames for plane in frame.planes]
+
+
+def _create_hevc_decoder() -> Any:
+    return _create_decoder("hevc", flags="output_corrupt", skip_loop_filter="all")
 
 
 def _create_decoder(codec_name: str, **options: str) -> Any:
