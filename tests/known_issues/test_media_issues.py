@@ -199,20 +199,6 @@ def test_trusted_index_does_not_count_packets_without_a_picture():
     assert rows == decode_rows(data, keyframes_only=True)
 
 
-@pytest.mark.xfail(reason="FFmpeg reports no missing slice", strict=False)
-def test_hevc_recording_that_stops_between_two_slices_gives_no_partial_frame():
-    attributes = {"options": {"x265-params": "log-level=none:pools=1:slices=2:ctu=16"}}
-    pictures = build_noise(6, 144, 256)
-    data = encode_video(
-        pictures, container_format="hevc", codec="libx265", codec_attributes=attributes
-    )
-    expected_frames = {frame.tobytes() for frame in list_frames(data).values()}
-
-    frames = list_frames(data[: data.rindex(b"\0\0\1")])
-
-    assert all(frame.tobytes() in expected_frames for frame in frames.values())
-
-
 @pytest.mark.xfail(reason="each open visits all fragments", strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
     "decoder",

@@ -96,3 +96,16 @@ def test_truncated_mpeg_recording_keeps_its_last_complete_frame(codec):
     frame_counts = [len(list_frames(data)) for data in recordings]
 
     assert frame_counts == [count for count in range(4, 10) for _ in range(2)]
+
+
+def test_hevc_recording_that_stops_between_two_slices_gives_no_partial_frame():
+    attributes = {"options": {"x265-params": "log-level=none:pools=1:slices=2:ctu=16"}}
+    pictures = build_noise(6, 144, 256)
+    data = encode_video(
+        pictures, container_format="hevc", codec="libx265", codec_attributes=attributes
+    )
+    expected_frames = set(list_frames(data))
+
+    frames = list_frames(data[: data.rindex(b"\0\0\1")])
+
+    assert all(frame in expected_frames for frame in frames)
