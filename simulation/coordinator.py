@@ -203,6 +203,8 @@ class CoordinatorHost(Host):
                     self._run_on_table(job_id, table_index, self._apply_commit)
             case commands.CompareOutputs(job_id):
                 self._run_on_table(job_id, command.table_index, partial(_compare_outputs, command))
+            case commands.CancelComparison():
+                pass  # It only saves time.
             case commands.ApplyVerdict(job_id):
                 # Only the faulty worker is connected, among those of one of its stages.
                 assert self._world.scenario.has_faulty_worker, f"replay: {command}"

@@ -30,7 +30,7 @@ def build_command(path, **fields):
     return replace(COMMAND, new={7: replace(FILES, paths=(path,), **fields)})
 
 
-def run_commands(commands, compare_outputs):
+def run_commands(commands, compare_outputs, cancelled_ids=()):
     """Start all `commands` at once, and return the differences of each."""
     inputs = SimpleNamespace(compare_outputs=compare_outputs, relocate_outputs=lambda _: None)
     results = []
@@ -39,7 +39,11 @@ def run_commands(commands, compare_outputs):
         with closing(RunDriver(RUN_ID, build_job_spec(), results.append)) as driver:
             driver._get_table = lambda _: SimpleNamespace(replay_inputs=inputs)
             numbered = (replace(item, request_id=index) for index, item in enumerate(commands))
-            await asyncio.gather(*map(driver.compare_outputs, numbered))
+            tasks = asyncio.gather(*map(driver.compare_outputs, numbered))
+            await asyncio.sleep(0)  # Each command is now queued, and no comparison has started.
+            for request_id in cancelled_ids:
+                driver.comparisons.cancel_request(request_id)
+            await tasks
 
     asyncio.run(run_driver())
     return [event.differences for event in sorted(results, key=lambda event: event.request_id)]
@@ -78,6 +82,15 @@ def test_files_with_equal_digests_are_compared_once():
     )
 
     assert (len(compared), results) == (1, [{}] * len(WORKER_IDS))
+
+
+def test_comparison_is_skipped_only_if_all_its_requests_are_cancelled():
+    commands = [build_command("path", file_digests=(item,)) for item in (b"a", b"b", b"b", b"c")]
+    compared = []
+
+    results = run_commands(commands, lambda item: compared.append(item.request_id) or {}, [0, 1])
+
+    assert (sorted(compared), results) == ([1, 3], [None, {}, {}, {}])
 
 
 @pytest.mark.parametrize(

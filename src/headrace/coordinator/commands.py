@@ -190,6 +190,13 @@ class CompareOutputs(Struct):
     table_index: int = 0
 
 
+class CancelComparison(Struct):
+    """Skip a `CompareOutputs` that has not started. Its `OutputsCompared` then has no result."""
+
+    job_id: str
+    request_id: int
+
+
 class ApplyVerdict(Struct):
     """Apply a table's `on_change` to the differences that its replay or its files have shown.
 
@@ -241,6 +248,7 @@ Command = (
     | CheckOwnership
     | FinishRewrite
     | CompareOutputs
+    | CancelComparison
     | ApplyVerdict
     | FinishRun
     | AbortRun

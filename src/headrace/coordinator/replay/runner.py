@@ -11,7 +11,7 @@ from pyroaring import BitMap
 
 from headrace.coordinator.attribution.canaries import CanaryLeases
 from headrace.coordinator.attribution.hosts import StageHosts
-from headrace.coordinator.commands import CompareOutputs, Outbox
+from headrace.coordinator.commands import CancelComparison, CompareOutputs, Outbox
 from headrace.coordinator.events import Differences, FieldPath, OutputsCompared
 from headrace.coordinator.observation_records import ObservationRecord
 from headrace.coordinator.replay.routes import Route, RoutePlanner
@@ -70,13 +70,14 @@ class TrialContext:
         *,
         is_check: bool,
         is_strict: bool = False,
-    ) -> None:
-        """`handle_differences` gets None if a file cannot be read."""
+    ) -> int:
+        """Return the request's id. `handle_differences` gets None if a file cannot be read."""
         request_id = next(self.ids)
         self.comparison_handlers[request_id] = handle_differences
         self.outbox.add_command(
             CompareOutputs(self.job_id, request_id, old, new, is_check, is_strict, self.table_index)
         )
+        return request_id
 
     def handle_comparison(self, event: OutputsCompared) -> None:
         self.comparison_handlers.pop(event.request_id)(event.differences)
@@ -113,6 +114,13 @@ class RouteRunner:
         self._failure: Failure | None = None
         # Only the failure of a fetch is certain not to come from the user's code.
         self._has_stage_failed = False
+        self._comparison_id: int | None = None
+
+    def cancel_comparison(self) -> None:
+        """Call it only if no further step runs."""
+        context, request_id = self.context, self._comparison_id
+        if request_id is not None and request_id in context.comparison_handlers:
+            context.outbox.add_command(CancelComparison(context.job_id, request_id))
 
     def _take_positions(self, count: int) -> list[int]:
         positions, self._unstarted = self._unstarted[:count], self._unstarted[count:]
@@ -258,7 +266,7 @@ class RouteRunner:
         new = {key: new[key] for key in positions if old is None or key in old}
         old_files = {key: (self.sample.files if old is None else old).get(key) for key in new}
         is_check = self.max_row_count is not None
-        context.request_comparison(
+        self._comparison_id = context.request_comparison(
             old_files, new, handle_differences, is_check=is_check, is_strict=self.is_strict
         )
         while not results:

@@ -314,6 +314,10 @@ class TrialGroup:
             self._delay_s = _COPY_DELAY_S * _COPY_DELAY_FACTOR ** len(self._trials)
             self._trials.append(trial)
 
+    def cancel_comparisons(self) -> None:
+        for trial in self._trials:
+            trial.cancel_comparison()
+
     def record_progress(self, time_s: float) -> None:
         for trial in self._trials:
             trial.progress_s = time_s

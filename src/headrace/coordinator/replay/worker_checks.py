@@ -192,7 +192,8 @@ class WorkerChecks:
         return None
 
     def remove_worker(self, worker_id: str) -> None:
-        self._candidates.pop(worker_id, None)
+        if candidate := self._candidates.pop(worker_id, None):
+            candidate.trials.cancel_comparisons()
         self._context.routes.unmatched_ids.discard(worker_id)
         self.probation.remove_worker(worker_id)
 

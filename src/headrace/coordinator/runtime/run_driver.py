@@ -117,7 +117,7 @@ class RunDriver:
         self._part_threads = [SerialThread("headrace-parts") for _ in indexes]
         self._manifest_thread = SerialThread("headrace-manifest")
         self._poll_thread = SerialThread("headrace-poll")
-        self._comparisons = ComparisonCache(self._compare_files)
+        self.comparisons = ComparisonCache(self._compare_files)
         self._comparison_pool: ThreadPool | None = None
         self._comparison_slots = asyncio.Semaphore(_MAX_COMPARISON_COUNT)
         self._stop = threading.Event()
@@ -221,7 +221,7 @@ class RunDriver:
             self._handle_event(events.SourcePolled(time.monotonic(), self._job_id, poll.result))
 
     async def compare_outputs(self, command: CompareOutputs) -> None:
-        differences = await self._comparisons.get_differences(command)
+        differences = await self.comparisons.get_differences(command)
         if not self._stop.is_set():
             arguments = (self._job_id, command.request_id, differences, command.table_index)
             self._handle_event(events.OutputsCompared(time.monotonic(), *arguments))
@@ -307,7 +307,9 @@ class RunDriver:
         for pool in self.worker_pools:
             pool.close()
 
-    async def _compare_files(self, command: CompareOutputs) -> events.Differences | None:
+    async def _compare_files(
+        self, command: CompareOutputs, is_awaited: Callable[[], bool]
+    ) -> events.Differences | None:
         """Each follows a backlog of messages, whose handling its thread would slow down."""
         if self._stop.is_set():
             return None
@@ -316,6 +318,8 @@ class RunDriver:
         inputs = self._get_table(index).replay_inputs
         compare = partial(inputs.compare_outputs, command)
         async with self._comparison_slots:
+            if not is_awaited():
+                return None
             if self._inbox and self._inbox.is_behind:
                 await self._inbox.wait_for_calls()
             if (differences := await self._run_operation(pool, compare, index)) is not None:

@@ -311,6 +311,9 @@ class CoordinatorServer:
                 self._drivers[job_id].worker_pools[table_index].finish_task(task_id, outcome)
             case commands.CompareOutputs(job_id):
                 self._start_task(self._drivers[job_id].compare_outputs(command))
+            case commands.CancelComparison(job_id, request_id):
+                if job_id in self._drivers:  # A run's workers leave it after `CloseRun`.
+                    self._drivers[job_id].comparisons.cancel_request(request_id)
             case commands.ApplyVerdict(job_id):
                 self._start_task(self._drivers[job_id].apply_verdict(command))
             case commands.FinishRun(job_id):
