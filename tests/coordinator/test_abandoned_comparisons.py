@@ -1,8 +1,7 @@
-"""The comparisons of a worker stay in the coordinator's queue after it has left."""
+"""The comparisons of a worker leave the coordinator's queue with it."""
 
-import pytest
-
-from headrace.coordinator.commands import CompareOutputs
+from headrace.coordinator.commands import CancelComparison, CompareOutputs
+from headrace.coordinator.events import OutputsCompared
 from tests.support.replay_harness import ReplayCluster
 
 DEAD_WORKER_COUNT = 100
@@ -17,8 +16,14 @@ class QueueingCluster(ReplayCluster):
         for command in commands:
             self._execute_commands(self.machine.handle_event(self._execute_command(command)))
 
+    def _execute_command(self, command):
+        if not isinstance(command, CancelComparison):
+            return super()._execute_command(command)
+        [queued] = [item for item in self._paused_commands if item.request_id == command.request_id]
+        self._paused_commands.remove(queued)
+        return OutputsCompared(self.time_s, command.job_id, command.request_id, None)
 
-@pytest.mark.xfail(reason="no command cancels a comparison", strict=True, raises=AssertionError)
+
 def test_replacement_does_not_wait_for_the_comparisons_of_dead_workers():
     cluster = QueueingCluster(1000, input_s=1).start_later_job(["first"], sample_count=1)
     cluster.run_workers(10)
