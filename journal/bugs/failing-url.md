@@ -26,3 +26,8 @@ In file mode, the fetch awaits one byte, or 64 KiB from a server without ranges.
 so the remaining 100 of 200 inputs got entries. No response tells such URLs from broken ones, so two broken URLs again hold a job for as long as an outage.
 
 **Tests.** `tests/storage/test_failing_urls.py` and `tests/end_to_end/test_throttled_reads.py`.
+
+## A silent URL takes two timeouts
+
+**Failed attempt.** A fetch gave up at its first timeout unless the store was at fault. A silent URL then took one timeout per attempt, but two valid objects failed in the tests of `tests/storage`:
+one whose store recovered just before the timeout, and the first object of a client whose start-up took the time. Each such failure would count against a valid input, so the change was not kept.
