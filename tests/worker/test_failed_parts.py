@@ -3,7 +3,12 @@
 import pytest
 
 from headrace.protocol.messages import control, peer
-from headrace.protocol.messages.executor import AttemptsFailed, DiscardAttempts, RunTask
+from headrace.protocol.messages.executor import (
+    AttemptsFailed,
+    DiscardAttempts,
+    RunTask,
+    SetPartScope,
+)
 from headrace.protocol.messages.failure import Failure
 from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.segment import Segment
@@ -77,3 +82,19 @@ def test_call_after_the_first_rows_of_a_replay_does_not_fail_it(row_count, has_f
     worker.send_executor_message("map", AttemptsFailed({ATTEMPT_ID: FAILURE}))
 
     assert (ATTEMPT_ID in worker.get_peer_results()) == has_failed
+
+
+def test_worker_without_peers_stores_no_part_before_the_coordinator_has_answered():
+    worker = WorkerDriver(STAGES, ["map", "write"])
+    worker.send_event(control.AdmitWorker("run", control.Admission(True, frozenset(), 1, 7)))
+    worker.transfer_rows(worker.offer_rows(1, 64), ATTEMPT_ID, 0, path=(2,))
+    worker.send_event(control.AssignPeers("run", [], OWN_PEER, False))
+    worker.transfer_rows(worker.offer_rows(2, 64), ATTEMPT_ID, 0, path=(0,))
+    worker.advance_time(3)
+    assert not worker.list_messages(SetPartScope)[-1].may_store
+
+    [report] = worker.list_messages(control.ReportFirstRows)
+    worker.send_event(control.ResolveFirstRows("run", 0, ATTEMPT_ID, report.producer_ids))
+    worker.advance_time(0.1)
+
+    assert worker.list_messages(SetPartScope)[-1].may_store

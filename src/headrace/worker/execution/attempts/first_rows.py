@@ -105,9 +105,10 @@ class FirstRows:
         return any(context.stages[i].is_splittable for i in context.tree.get_path(table_index))
 
     def _find_awaited_ids(self, attempt: Attempt, table_index: int) -> frozenset[int]:
-        """A worker without peers has nobody to be compared with."""
-        admission, ids = self._context.admission, attempt.producer_ids - self._own_ids
-        if admission.unmatched_mask >> table_index & 1 and self._context.has_peers:
+        """A worker without peers asks only for parts, since another job may have a voter."""
+        context, ids = self._context, attempt.producer_ids - self._own_ids
+        is_unmatched = context.admission.unmatched_mask >> table_index & 1
+        if is_unmatched and (context.has_peers or self._has_parts(table_index)):
             ids |= self._own_ids
         return ids - self._accepted_ids[table_index]
 
