@@ -119,3 +119,11 @@ def test_deletion_migrates_the_table(table):
 
     assert read_words(table) == "three four five six"
     assert migrate_table(table) == ([1, 2, 4], [], [])
+
+
+@pytest.mark.xfail(reason="version 1 stored no versions", strict=True, raises=AssertionError)
+def test_input_that_changes_before_a_job_first_lists_it_is_stale(table):
+    with closing(open_committer(table, **PIPELINE_OPTIONS)) as committer:
+        committer.initialize_progress(compare_ids(committer, ["f"]))
+
+    assert 0 in migrate_table(table, [2, 1, 1, 1, 1, 1])[2]
