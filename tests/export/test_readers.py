@@ -1,5 +1,6 @@
 """Each format's readers can open what an export has accepted."""
 
+import dataclasses
 import gzip
 import io
 import json
@@ -12,6 +13,7 @@ import pytest
 
 import headrace as hr
 from headrace.errors import TableError
+from headrace.export import exporter, table_version
 from headrace.export.formats import iceberg, webdataset
 from headrace.export.formats import lance as lance_format
 from headrace.storage.backends.cloud_options import build_account_uri
@@ -166,3 +168,54 @@ def test_webdataset_members_of_later_batches_have_their_own_bytes(write_rows, tm
     hr.export_table(table, tmp_path / "target", "webdataset")
 
     assert [sample["txt"] for sample in read_samples(tmp_path / "target")] == texts
+
+
+def test_unfinished_export_of_an_earlier_release_leaves_no_old_shard(
+    write_rows, tmp_path, monkeypatch
+):
+    def interrupt_export(*arguments, **options):
+        raise KeyboardInterrupt
+
+    table, target = write_rows({"a": [{"id": UNDECODABLE}]}), tmp_path / "target"
+    with monkeypatch.context() as context, pytest.raises(KeyboardInterrupt):
+        context.setattr(webdataset.WebDatasetFormat, "file_version", 0)
+        context.setattr(webdataset, "find_validator", lambda name: None)
+        context.setattr(exporter, "build_next_record", interrupt_export)
+        hr.export_table(table, target, "webdataset")
+
+    hr.export_table(table, target, "webdataset")
+
+    [sample] = read_samples(target)
+    assert sample["id.bin"] == UNDECODABLE
+
+
+def test_nested_struct_beside_null_vectors_is_exported_to_lance(write_rows, tmp_path):
+    rows = [{"face": {"box": {"x": index}}, "embedding": None} for index in range(3000)]
+    rows[0]["embedding"] = np.ones(4096, np.float32)
+    write_rows({"a": rows})
+    table = write_rows({"without column": [{"face": row["face"]} for row in rows]})
+
+    hr.export_table(table, tmp_path / "target", "lance")
+
+    assert read_export(tmp_path / "target", "lance") == read_table(table)
+
+
+@pytest.mark.parametrize("removal", [None, "deletion", "replacement"])
+def test_migration_keeps_the_versions_of_an_export_unless_rows_were_removed(
+    write_rows, tmp_path, monkeypatch, removal
+):
+    def load_unmigrated_version(table):
+        version = table_version.load_table_version(table)
+        return dataclasses.replace(version, deletion_marker=version.unmigrated_marker)
+
+    table, target = write_rows({"a": [{"value": 1}], "b": [{"value": 2}]}), tmp_path / "target"
+    with monkeypatch.context() as context:
+        context.setattr(exporter, "load_table_version", load_unmigrated_version)
+        hr.export_table(table, target, "lance")
+    if removal == "deletion":
+        hr.delete_inputs(table, ["a"])
+    write_rows({"a" if removal == "replacement" else "c": [{"value": 3}]})
+
+    hr.export_table(table, target, "lance")
+
+    assert len(lance.dataset(target).versions()) == (1 if removal else 2)

@@ -188,6 +188,7 @@ class Exporter:
             generation=record.generation + 1,
             schema=schema,
             target_schema=self._format.plan_schema(record, listing, schema, added_columns),
+            file_version=self._format.file_version,
         )
         is_reusable = added_columns is not None and self._format.has_current_copies(record)
         reusable = record.copies if is_reusable else {}

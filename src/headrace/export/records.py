@@ -109,10 +109,11 @@ class CopyTask(Struct, frozen=True, kw_only=True):
     schema: ExportSchema
     # The result of `TargetFormat.plan_schema`.
     target_schema: str = ""
+    file_version: int = 0
 
     def build_receipt_path(self, source_path: str) -> str:
         key = repr((source_path, self.schema.delta_schema, self.schema.vector_lengths))
-        key += self.target_schema
+        key += self.target_schema + str(self.file_version or "")
         return f"{RECEIPT_DIRECTORY}/{build_name(self.generation, key)}"
 
 

@@ -19,12 +19,16 @@ RETENTION_S = 7 * 24 * 3600.0
 
 @dataclass(frozen=True)
 class TableVersion:
-    """`deletion_marker` changes with each deletion."""
+    """`deletion_marker` changes with each deletion.
+
+    `unmigrated_marker` is its value before a migration, unless rows have been removed since.
+    """
 
     table_id: str
     version: int
     delta_schema: str
     deletion_marker: str
+    unmigrated_marker: str
     paths: list[str]
 
 
@@ -36,12 +40,14 @@ def load_table_version(table: TableStore) -> TableVersion:
         name: column if column == VOID else get_stored_type(column)
         for name, column in decode_schema(metadata.schema_string).columns.items()
     }
+    # The log of an earlier format version does not distinguish a deletion from a replacement.
+    marker = old_marker = f"replacement {metadata.configuration.get(REPLACEMENT_COUNT_PROPERTY)}"
     if int(metadata.configuration[FORMAT_VERSION_PROPERTY]) >= 4:
-        marker = f"deletion {state.transactions.get(DELETION_TRANSACTION)}"
-    else:  # Its log does not distinguish a deletion from a replacement.
-        marker = f"replacement {metadata.configuration.get(REPLACEMENT_COUNT_PROPERTY)}"
-    paths = sorted(state.iterate_active_paths())
-    return TableVersion(metadata.id, state.version, encode_schema(Schema(columns)), marker, paths)
+        deletion_id = state.transactions.get(DELETION_TRANSACTION)
+        marker = f"deletion {deletion_id}"
+        old_marker = old_marker if deletion_id is None else marker
+    schema, paths = encode_schema(Schema(columns)), sorted(state.iterate_active_paths())
+    return TableVersion(metadata.id, state.version, schema, marker, old_marker, paths)
 
 
 def find_added_columns(old: ExportSchema, new: ExportSchema) -> list[str] | None:
@@ -77,7 +83,8 @@ def build_next_record(
     """Return the successor of `previous`, which has `copies` of the files of `source`."""
     generation, now_s = previous.generation + 1, time.time()
     removed_copies = [copy for path, copy in previous.copies.items() if copies.get(path) != copy]
-    follows_deletion = source.deletion_marker != previous.deletion_marker and generation > 1
+    markers = (source.deletion_marker, source.unmigrated_marker)
+    follows_deletion = previous.deletion_marker not in markers and generation > 1
     retirements = [*previous.retirements, Retirement(generation, now_s, removed_copies)]
     is_continued = keeps_versions and added_columns is not None and location == previous.location
     if follows_deletion or not is_continued:

@@ -74,7 +74,7 @@ class LanceFormat(TargetFormat):
             with _LOCAL_CONVERSIONS if source.is_local else nullcontext():
                 for rows in source.iterate_rows():
                     with self._translate_write_errors():
-                        writer.write_batch(rows)
+                        writer.write_batch(_copy_structs(rows))
             with self._translate_write_errors():
                 writer.close()
             (directory / "rows").replace(local_path)
@@ -278,6 +278,15 @@ class LanceFormat(TargetFormat):
                 raise
             reason = redact_text(str(error))
             raise StorageError(f"Lance failed on {self._target.display_uri}: {reason}") from error
+
+
+def _copy_structs(rows: pa.Table) -> pa.Table:
+    """Lance's writer panics for a struct in a struct that is a slice with an offset."""
+    columns = [
+        pa.concat_arrays(column.chunks) if "struct<" in str(column.type) else column
+        for column in rows.columns
+    ]
+    return pa.Table.from_arrays(columns, schema=rows.schema)
 
 
 def _iterate_commits(dataset: lance.LanceDataset) -> Iterator[tuple[int, int]]:
