@@ -210,3 +210,27 @@ def test_replay_after_an_outage_refuses_the_pipeline_only_if_most_workers_differ
     else:
         assert (cluster.verdicts, cluster.list_excluded_ids()) == ([], ["x"])
         assert (len(cluster.table.outputs), cluster.get_status().message) == (18, "")
+
+
+@pytest.mark.parametrize("has_other_worker", [False, True])
+@pytest.mark.parametrize("row_positions", [range(100, 116), []])
+def test_worker_without_rows_for_inputs_that_the_manifest_lacks(row_positions, has_other_worker):
+    cluster, sample = Cluster(), list(range(100, 116))
+    cluster.compute_row = lambda request, position: (
+        STORED_ROW
+        if request.options.hosts[0].worker_id != "x" and position in row_positions
+        else None
+    )
+    cluster.needs_replay = True
+    cluster.start_first_job("a").send_event(
+        events.SampleSelected, RUN_ID, sample, dict.fromkeys(sample, 1)
+    )
+    cluster.run_workers(20)
+    if not has_other_worker:
+        cluster.disconnect_worker("a")
+
+    cluster.connect_worker("x")
+    cluster.run_workers(60)
+
+    is_refused = "x" in cluster.list_excluded_ids()
+    assert (is_refused, cluster.is_admitted("x")) == (bool(row_positions), not row_positions)

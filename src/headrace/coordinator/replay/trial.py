@@ -33,6 +33,8 @@ _MIN_SHARE_COUNT = 2
 # A trial that waits this long also runs on another route, and then at growing intervals.
 _COPY_DELAY_S, _COPY_DELAY_FACTOR = 15.0, 4
 
+_NO_ROWS = "no committed input has a row on it, although another worker has reproduced some"
+
 
 class Verdict(NamedTuple):
     # skipped: no input could be compared.
@@ -119,6 +121,10 @@ class Trial(RouteRunner):
         if is_enough and self._is_explained((yield from self._compare_outputs(None, outputs))):
             return Verdict("equal", self.route)
         outputs |= yield from self._run_next_inputs(count)
+        if self._lacks_known_rows(outputs):
+            outputs |= yield from self._run_next_inputs(len(self._unstarted))
+        if self._lacks_known_rows(outputs):
+            return (yield from self._judge_missing_rows(outputs))
         verdict = yield from self._judge_outputs(outputs)
         if verdict.kind != "different" or verdict.failure or not self.max_row_count:
             return verdict
@@ -130,6 +136,20 @@ class Trial(RouteRunner):
         if further_outputs := (yield from self._run_next_inputs(max(group_count - known_count, 0))):
             return (yield from self._judge_outputs(outputs | further_outputs))
         return verdict
+
+    def _lacks_known_rows(self, outputs: Outputs) -> bool:
+        """A stage may omit inputs that the manifest lacks, but then it does so on each worker."""
+        has_run = self.max_row_count and outputs and self._failure is None
+        return bool(has_run and self.sample.has_matched and not self._is_comparable(outputs))
+
+    def _judge_missing_rows(self, outputs: Outputs) -> Steps[Verdict]:
+        if (control := self._plan_control()) is None:
+            return Verdict("different", self.route, (_NO_ROWS,))
+        control_outputs = yield from self._run_inputs(control, outputs, "replay")
+        if not self._is_comparable(control_outputs):
+            return Verdict("skipped", self.route, failure=self._failure)
+        differences = yield from self._compare_outputs(control_outputs, outputs)
+        return (yield from self._arbitrate(outputs, differences, control, control_outputs))
 
     def _take_ballot_outputs(self, ballot: Ballot) -> Steps[Outputs]:
         outputs = yield from ballot.wait_for_outputs()
