@@ -52,7 +52,8 @@ def list_bucket(root_uri: str, name_prefix: str) -> Iterator[ObjectInfo]:
     """Yield the objects under `root_uri` whose path starts with `name_prefix`, through outages."""
     from headrace.storage.backends.object_store import ObjectStore
 
-    return retry_listing(lambda: ObjectStore(root_uri).list_by_prefix(name_prefix))
+    store = ObjectStore(root_uri)
+    return retry_listing(lambda: store.list_by_prefix(name_prefix))
 
 
 def can_address_object(uri: str) -> bool:

@@ -42,7 +42,7 @@ from headrace.storage.backends.redirects import (
     build_proxy_options,
     is_blocked_redirect,
 )
-from headrace.storage.backends.responses import WrongRegionError
+from headrace.storage.backends.responses import WrongRegionError, check_object_response
 from headrace.storage.backends.scheme_probe import SchemeProbe
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
@@ -236,6 +236,8 @@ class Bucket:
                 if action == "list" and (match := _TOKEN_PARAMETER_PATTERN.search(url)):
                     chain.token = unquote(match[1])  # A gateway repeats the query of a listing.
                 with http_client.send_request(chain, statuses=statuses, action=action) as response:
+                    if action == "read":
+                        check_object_response(uri, response.headers)
                     yield response
         except StorageError as error:
             self.record_failure(error)

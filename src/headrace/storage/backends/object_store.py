@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, BinaryIO
 
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket import is_regular_key, locate_object
-from headrace.storage.backends.cloud_options import needs_oauth_token
+from headrace.storage.backends.cloud_options import has_own_endpoint, needs_oauth_token
 from headrace.storage.backends.local import translate_os_error
 from headrace.storage.backends.obstore_module import load_obstore
 from headrace.storage.backends.redirects import BlockedRedirectError
@@ -22,6 +22,7 @@ from headrace.storage.failures import (
     ObjectNotFoundError,
     StoreAccessError,
     StoreUnavailableError,
+    UnexpectedResponseError,
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo, ObjectWriter
@@ -41,6 +42,7 @@ _CONCURRENT_DELETION_COUNT = 16
 # The limit of CopyObject in S3.
 _MAXIMUM_COPY_BYTES = 5 * 10**9
 _PENDING_COPY_TIMEOUT_S = 60.0
+_PAGE_OBJECT_COUNT = 1000
 
 
 class ObjectStore:
@@ -49,6 +51,8 @@ class ObjectStore:
     def __init__(self, root_uri: str) -> None:
         self._bucket, root_key = locate_object(root_uri)
         self._root_key = root_key.removesuffix("/")
+        # Whether an attempt of `list_by_prefix` has found objects.
+        self._has_listed_objects = False
 
     def read(self, path: str) -> bytes:
         key = self._build_key(path)
@@ -117,7 +121,7 @@ class ObjectStore:
 
         # `obstore` lists only whole directories, and so do the directory buckets of S3.
         if not name_prefix or self._bucket.cloud != "s3" or self._bucket.uri.endswith("--x-s3"):
-            yield from (info for info in self.list_objects() if info.path.startswith(name_prefix))
+            yield from (info for info in self._list_to_end() if info.path.startswith(name_prefix))
             return
         from headrace.storage.backends.s3_listing import list_all_keys
 
@@ -196,6 +200,32 @@ class ObjectStore:
             raise translate_os_error(error, local_path, is_write=True) from None
         return _ObjectWriter(uri, local_path)
 
+    def _list_to_end(self) -> Iterator[ObjectInfo]:
+        """List the last objects again, because `obstore` takes a gateway's page for a last page."""
+        order, offset = ListingOrder(), ""
+        for info in self.list_objects():
+            offset = order.last_path
+            order.add_path(info.path)
+            self._has_listed_objects = True
+            yield info
+        message = f"cannot list {self._bucket.uri}/{self._root_key}: its objects have vanished"
+        if self._has_listed_objects and not order.path_count:
+            raise UnexpectedResponseError(message)
+        may_be_truncated = order.is_sorted and has_own_endpoint(
+            self._bucket.uri, self._bucket.options
+        )
+        while may_be_truncated:
+            object_count = 0
+            for info in self.list_objects(start_after=offset):
+                object_count += 1
+                if info.path > order.last_path:
+                    offset = order.last_path
+                    order.add_path(info.path)
+                    yield info
+            if not object_count:
+                raise UnexpectedResponseError(message)
+            may_be_truncated = object_count >= _PAGE_OBJECT_COUNT
+
     def _request_object(self, key: str) -> GetResult:
         return self._bucket.access_object("read", key, partial(self._bucket.request_object, key))
 
@@ -253,7 +283,7 @@ class ObjectStore:
                 if not (is_regular_key(directory) and is_regular_key(offset)):
                     raise path_error_type("the prefix has an empty segment or a control character")
                 pages = self._bucket.retrying_client.list(
-                    directory or None, offset=offset or None, chunk_size=1000
+                    directory or None, offset=offset or None, chunk_size=_PAGE_OBJECT_COUNT
                 )
                 for page in pages:
                     for metadata in page:

@@ -29,6 +29,7 @@ from headrace.storage.uri import is_object_store
 ERROR_BODY_BYTES = 4096
 
 _REGION_PATTERN = re.compile(r"(?<=<Region>)[^<]*|$")
+_DIGEST_PATTERN = re.compile(r"[0-9a-fA-F]{32}")
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes[ =]([0-9]{1,20})-([0-9]{1,20})/([0-9]{1,20}|\*)")
 
 
@@ -49,6 +50,19 @@ def correct_status(status: int, headers: Headers, request_headers: Headers) -> i
         return 206 if "Range" in request_headers else 200
     is_whole = int(last) + 1 - int(first) >= int(total) or headers.get("Content-Length") == total
     return 200 if is_whole else 206
+
+
+def check_object_response(uri: str, headers: Headers) -> None:
+    """Raise `UnexpectedResponseError` for HTML that a gateway sends in place of an S3 object.
+
+    An HTML object has a header of S3, or an ETag that is a digest, or an ETag and a matching name.
+    """
+    if not headers.get("Content-Type", "").lower().startswith("text/html"):
+        return
+    etag, has_html_name = headers.get("ETag", ""), uri.lower().endswith((".html", ".htm"))
+    has_s3_header = any(name.lower().startswith("x-amz-") for name in headers)
+    if not (has_s3_header or _DIGEST_PATTERN.search(etag) or (etag and has_html_name)):
+        raise UnexpectedResponseError(f"cannot read {uri}: the response is a gateway's HTML page")
 
 
 def needs_error_body(uri: str, headers: Headers) -> bool:

@@ -30,6 +30,7 @@ from headrace.storage.backends.responses import (
     ERROR_BODY_BYTES,
     WrongRegionError,
     build_response_error,
+    check_object_response,
     correct_status,
     needs_error_body,
 )
@@ -162,6 +163,8 @@ class Downloader:
                     response.status = correct_status(
                         response.status, response.headers, chain.headers
                     )
+                    if bucket and response.status in (200, 206):
+                        check_object_response(uri, response.headers)
                     if headers and response.status in _RANGE_STATUSES:
                         yield await _describe_range(uri, response)
                         return
