@@ -115,3 +115,12 @@ def test_listing_ends_after_unusual_last_keys(request, cloud):
         keys.append(key)
 
         assert list_files(f"{uri}/clips/") == [f"{uri}/{key}" for key in keys]
+
+
+def test_object_of_a_service_without_etags_is_read_in_ranges(start_bucket):
+    def serve_object(request):
+        if "Range" in request.headers:
+            return request.send_body(b"data", 206, {"Content-Range": "bytes 0-3/4"})
+        return request.send_body(b"data")
+
+    assert read_content(f"{start_bucket(serve_object)}/clip", "file") == b"data"

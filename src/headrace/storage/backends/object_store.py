@@ -376,10 +376,9 @@ class _ObjectVersion:
     def read_range(self, offset: int, size_bytes: int) -> bytes:
         def request_range() -> bytes:
             bucket, key = locate_object(self.uri)
-            options: GetOptions = {
-                "range": (offset, offset + size_bytes),
-                "if_match": self.etag or None,
-            }
+            options: GetOptions = {"range": (offset, offset + size_bytes)}
+            if self.etag:
+                options["if_match"] = self.etag
             return bucket.access_object(
                 "read", key, lambda: bytes(bucket.request_object(key, options).bytes())
             )
