@@ -44,6 +44,20 @@ def demux_stream(
     return packets
 
 
+def demux_observed(
+    source: OpenStream,
+    on_error: Callable[[str], None],
+    on_packet: Callable[["av.Packet[Any]"], None],
+) -> Iterator["av.Packet[Any]"]:
+    """Yield the packets of the stream that have data. Those of all streams go to `on_packet`."""
+    for stream in source.container.streams:
+        stream.discard = Discard.default
+    for packet in _read_any_packets(source, list(source.container.streams), on_error):
+        on_packet(packet)
+        if packet.size and packet.stream_index == source.stream.index:
+            yield packet
+
+
 def demux_program(
     source: OpenStream, on_error: Callable[[str], None]
 ) -> Iterator["av.Packet[Any]"]:
@@ -81,11 +95,17 @@ def _read_ivf_packets(
 def _read_packets(
     source: OpenStream, streams: list[Any], on_error: Callable[[str], None]
 ) -> Iterator["av.Packet[Any]"]:
+    return filter(attrgetter("size"), _read_any_packets(source, streams, on_error))
+
+
+def _read_any_packets(
+    source: OpenStream, streams: list[Any], on_error: Callable[[str], None]
+) -> Iterator["av.Packet[Any]"]:
     """Continue after an error for as long as the demuxer advances in the file."""
     error_offset = -1
     while True:
         try:
-            yield from filter(attrgetter("size"), source.container.demux(*streams))
+            yield from source.container.demux(*streams)
             return
         except av.error.BlockingIOError:
             pass  # The MPEG-TS demuxer interrupts a long search for a sync byte.

@@ -70,13 +70,20 @@ def open_view(file: BinaryIO, start_offset: int, omitted_bytes: int = 0) -> Bina
 
 def search_file(file: BinaryIO, pattern: re.Pattern[bytes], offset: int = 0) -> list[int]:
     """Return the offsets, from `offset` on, of the matches of `pattern`, which must be short."""
-    offsets: list[int] = []
+    return [match_offset for match_offset, _ in find_matches(file, pattern, offset)]
+
+
+def find_matches(
+    file: BinaryIO, pattern: re.Pattern[bytes], offset: int
+) -> list[tuple[int, bytes]]:
+    """Like `search_file`, but pair each offset with the bytes that match."""
+    results: list[tuple[int, bytes]] = []
     with preserve_offset(file):
         for start in range(offset, file.seek(0, io.SEEK_END), MIB):
             file.seek(start)
             matches = pattern.finditer(file.read(MIB + KIB))
-            offsets += [start + match.start() for match in matches if match.start() < MIB]
-    return offsets
+            results += [(start + item.start(), item[0]) for item in matches if item.start() < MIB]
+    return results
 
 
 @contextmanager

@@ -17,7 +17,7 @@ import av
 import av.logging
 
 from headrace.errors import MediaError
-from headrace.media.container.demuxing import demux_stream
+from headrace.media.container.demuxing import demux_observed, demux_stream
 from headrace.media.container.files import preserve_offset
 from headrace.media.container.streams import AUDIO_FORMATS, LogRecords, OpenStream
 from headrace.media.container.timestamps import FrameClock
@@ -34,6 +34,7 @@ from headrace.media.validation.later_recordings import (
     has_equal_live_recordings,
     has_later_recording,
 )
+from headrace.media.validation.nut_gaps import NutGapTracker
 from headrace.media.validation.output_order import LeadingPictureTracker, OutputOrderTracker
 from headrace.media.validation.pictures import HEVC_RASL_TYPES, PictureTracker
 from headrace.media.validation.sequences import SequenceTracker
@@ -96,6 +97,7 @@ class StreamDecoder:
         self._output_order = OutputOrderTracker(source.stream.cctx)
         self._leading_pictures = LeadingPictureTracker(source.stream.cctx)
         self._gaps = GapTracker(source)
+        self._nut_gaps = NutGapTracker() if source.format_name == "nut" else None
         self._clock = FrameClock(source, damage)
         self._follows_join = False
         self._keyframe_pts: int | None = None
@@ -251,6 +253,8 @@ class StreamDecoder:
 
     def _start_demuxer(self) -> Iterator["av.Packet[Any]"]:
         self._check_log(self._source.open_log)
+        if self._nut_gaps:
+            return demux_observed(self._source, self._suspect_damage, self._nut_gaps.add_packet)
         return demux_stream(self._source, self._suspect_damage, self._clock.cuts.record_restart)
 
     def _record_partial_packet(self, packet: "av.Packet[Any]") -> None:
@@ -427,6 +431,8 @@ class StreamDecoder:
             return f"only {len(self._recording_indices)} of its {count} recordings can be read"
         if offset := self._gaps.find_skipped_offset():
             return f"the packet at byte {offset} has an invalid header"
+        if self._nut_gaps and (cause := self._nut_gaps.find_loss(source.file)):
+            return cause
         if self._last_offset and has_later_recording(source, self._last_offset):
             return f"FFmpeg cannot continue its {stream.type} with the stream of a later recording"
         if has_earlier_recording(source):

@@ -17,13 +17,11 @@ from headrace.media.container.streams import (
 )
 from headrace.media.validation.damage import DamageLog
 from headrace.media.validation.declared_size import MATROSKA_HEADER, read_at
-from headrace.media.validation.nut_index import NUT_SIGNATURE
 from headrace.media.validation.sequences import COLOR_TAGS
 from headrace.units import MIB
 
 _SEARCH_BYTES = 4 * MIB
 _MATROSKA_CLUSTER_ID = b"\x1f\x43\xb6\x75"
-_NUT_HEADER = re.compile(NUT_SIGNATURE)
 _OGG_FIRST_PAGE = b"OggS\0\2"
 _OGG_END_FLAG = 4
 # The granule position of a page is 0 in the headers, and -1 if no packet ends in it.
@@ -55,8 +53,6 @@ def has_earlier_recording(source: OpenStream) -> bool:
 
 def has_later_recording(source: OpenStream, last_offset: int) -> bool:
     """Return whether another stream of its kind starts after its last packet, at `last_offset`."""
-    if source.format_name == "nut":  # FFmpeg takes the later header for frames, or stops at it.
-        return bool(search_file(source.file, _NUT_HEADER, len(NUT_SIGNATURE)))
     is_live_matroska = source.format_name == "matroska" and not source.has_declared_size
     if not (is_live_matroska or source.format_name in ("mpegts", "ogg")):
         return False
