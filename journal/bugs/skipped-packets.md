@@ -33,8 +33,9 @@ In these cases the damaged bytes are also what a valid tool writes, so any rule 
 
 ## Still open, although a parser could tell
 
-- NUT has no checksum for small frames, and FFmpeg reports its search for the next sync point only at the debug level, which is global. It needs a parser of the frame code table.
+- NUT has no checksum for small frames, and FFmpeg reports its search for the next sync point only at the debug level, which is global. [Most of that is now found](nut-gaps.md).
 - In MPEG-TS and MPEG-PS, pictures are not matched with frames, so a changed slice or PES header can lose one.
+  Matching them in MPEG-TS was tried on 450 changed bytes of three codecs. 31 files were short instead of 46, of which H.264 had 27 instead of 31, and valid recordings that stop within a frame were refused. It was removed.
 - WMV2 takes a changed header for a skipped frame, and the parser merges an MPEG-4 picture without a start code in ASF with its predecessor.
 
 **Cost.** ASF headers are parsed: 2 ms for 12 s at 400 kbit/s. Matroska and MPEG-TS with a variable rate have their block headers near each gap read again, so a remote file may be transferred twice.
