@@ -121,7 +121,6 @@ def test_hevc_slice_that_ends_early_gives_an_error_or_the_same_pixels_in_parts()
     [
         ("asf", "wmv2", {}, range(7), 255),
         ("avi", "mpeg4", {"max_b_frames": 2}, range(5, 7), 255),
-        ("nut", "mpeg4", {}, range(-3, 0), 3),
         ("mpegts", "libx264", {}, range(-11, 8), 3),
         ("webm", "libvpx", {}, [0], 3),
     ],
@@ -132,6 +131,18 @@ def test_overwritten_header_never_gives_a_short_result(
     lengths = overwrite_near_packet(container_format, codec, attributes, 13, shifts, value)
 
     assert lengths <= {None, 50}
+
+
+@pytest.mark.xfail(reason="no start code follows it", strict=True, raises=AssertionError)
+def test_overwritten_header_of_nut_without_an_index_never_gives_a_short_result():
+    options = {"codec": "mpeg4", "container_options": {"write_index": "0"}}
+    data = encode_video(build_noise(50, 32, 32), container_format="nut", **options)
+    with av.open(io.BytesIO(data)) as container:
+        offset = list(container.demux())[13].pos
+
+    for shift in (1, 2, 3):
+        with contextlib.suppress(MediaError):
+            assert count_frames(data[: offset - shift] + b"\3" + data[offset - shift + 1 :]) == 50
 
 
 @pytest.mark.xfail(

@@ -380,6 +380,7 @@ def overwrite_near_packet(container_format, codec, attributes, packet_index, shi
         ("matroska", "libx264", {}, 49, range(-7, 0)),
         ("webm", "libvpx-vp9", {}, 13, range(-7, 0)),
         ("mpegts", "libx264", {}, 13, range(-19, -16)),
+        ("nut", "mpeg4", {}, 13, range(-3, 0)),
     ],
 )
 @pytest.mark.parametrize("value", [3, 255])
