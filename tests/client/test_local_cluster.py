@@ -2,6 +2,7 @@ import contextlib
 import os
 import signal
 import socket
+import subprocess
 import sys
 import time
 
@@ -128,3 +129,22 @@ def test_required_resources_cover_one_executor_of_every_stage():
     assert compute_required_resources(stages, {"model": 4}) == {"gpu": 3, "model": 4}
     with pytest.raises(hr.ConfigurationError, match="the stages need 3"):
         compute_required_resources(stages, {"gpu": 2})
+
+
+FORKING_SCRIPT = """
+import os
+import headrace as hr
+
+with hr.LocalCluster(memory="768MiB", cpus=1, scratch="scratch") as cluster:
+    if (pid := os.fork()) == 0:
+        try:
+            cluster.check_health()
+        except hr.HeadraceError:
+            os._exit(1)
+        os._exit(0)
+    assert os.waitpid(pid, 0)[1] == 0
+"""
+
+
+def test_forked_process_does_not_report_the_cluster_as_dead(tmp_path):
+    subprocess.run([sys.executable, "-c", FORKING_SCRIPT], cwd=tmp_path, check=True, timeout=120)

@@ -34,12 +34,12 @@ class NodeProcess:
         pass_fds: Sequence[int] = (),
     ) -> None:
         self._kill = os.kill if is_attached else os.killpg
-        self._role = arguments[0]
+        self._role, self._parent_pid = arguments[0], os.getpid()
         self._log_file = tempfile.TemporaryFile()  # noqa: SIM115 (closed by `close`)
         # -P keeps files in the working directory from shadowing the engine's dependencies.
         command = [sys.executable, "-P", "-m", "headrace", *arguments]
         self.popen = subprocess.Popen(
-            [*command, "--parent-pid", str(os.getpid())],
+            [*command, "--parent-pid", str(self._parent_pid)],
             env=environment,
             stdin=subprocess.DEVNULL,
             stdout=None if is_attached else subprocess.DEVNULL,
@@ -50,7 +50,8 @@ class NodeProcess:
 
     def describe_exit(self) -> str | None:
         """Return the exit code and the last output of the process, or None while it runs."""
-        if (exit_code := self.popen.poll()) is None:
+        # In a forked process, `poll` cannot wait for it, and reports the exit code 0.
+        if os.getpid() != self._parent_pid or (exit_code := self.popen.poll()) is None:
             return None
         descriptor = self._log_file.fileno()
         offset = max(0, os.fstat(descriptor).st_size - _MAX_REPORTED_LOG_BYTES)
