@@ -34,3 +34,9 @@ A copy must take less than the log's retention for each of `_delta_log/` and `_h
 ## Tests
 
 `tests/table/test_lost_writes.py`. It rolls the store back before each write of a job, and combines the logs of each moment with the records of each other one.
+
+## The error table's last commit
+
+An independent test of the core rolled the store back at 70 random requests. Two jobs succeeded although the error table had lost its last commit, because the final check covered only the output's log.
+It now checks the error table's log too, and publishes what that lacks. That costs one listing per job. Three other rollbacks came after the last check, which no check can exclude; the next job completed all 70 tables.
+The file's last test shows it.

@@ -341,3 +341,27 @@ def test_idle_job_finds_the_outputs_that_another_program_has_deleted(tmp_path):
         assert list(committer.find_progress(manifest.iterate_versions, BitMap(range(3))).stale) == [
             1
         ]
+
+
+@pytest.mark.parametrize("method_name", ["_close_generation", "finish"])
+def test_job_does_not_succeed_without_the_last_commit_of_its_error_table(
+    tmp_path, monkeypatch, method_name
+):
+    table = tmp_path / "table"
+    run = TableRun(table, VERSIONS)
+    committer_type = type(run.storage.committer)
+    method = getattr(committer_type, method_name)
+
+    def lose_last_entry(committer):
+        max((table / "_errors/_delta_log").glob("*.json")).unlink()
+        method(committer)
+
+    monkeypatch.setattr(committer_type, method_name, lose_last_entry)
+    run.commit_inputs(len(VERSIONS))
+
+    try:
+        run.finish()
+    except TableError as error:
+        assert "has disappeared" in str(error)
+    else:
+        assert DeltaTable(table / "_errors").to_pyarrow_dataset().count_rows() == 2

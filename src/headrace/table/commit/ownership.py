@@ -333,6 +333,8 @@ class OwnedTable:
             # After a later commit, a vacuum may have pruned them.
             if log.state.transactions.get(RECORD_ID_TRANSACTION) == self.chain.head_id:
                 raise self.build_loss_error(paths[0])
+        self.error_table.log.check_not_rolled_back()
+        self._publish_errors()  # A reload of its log may have forgotten a lost entry.
 
     def build_loss_error(self, path: str) -> TableError:
         return TableError(
