@@ -10,3 +10,8 @@ Applying that only after the first job has the same result for a table with week
 **Remedy.** One job that lists all inputs before any changes records their versions. The changelog has that step.
 
 **Test.** `test_input_that_changes_before_a_job_first_lists_it_is_stale` in `tests/table/test_migration.py`, expected to fail.
+
+## Rows that another program deleted before the migration
+
+The same test deleted one row of an input. `verify` reports the table, but no job replaces that input. Version 1 stored no row counts, so an input without its last row looks like any shorter output.
+Only recomputing the whole table could find it. A gap in `row_index` could be found, and that is not built. See `test_input_that_lost_its_last_row_before_the_migration_is_stale`.

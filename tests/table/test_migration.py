@@ -107,6 +107,13 @@ def test_input_that_lost_its_rows_before_the_migration_is_stale(table):
     assert migrate_table(table)[2] == [1, 2]
 
 
+@pytest.mark.xfail(reason="version 1 stored no row counts", strict=True, raises=AssertionError)
+def test_input_that_lost_its_last_row_before_the_migration_is_stale(table):
+    DeltaTable(table).delete("input_id = 'e' and row_index = 2")
+
+    assert 4 in migrate_table(table)[2]
+
+
 def test_another_pipeline_is_refused_without_a_migration(table):
     with pytest.raises(TableError, match="version was 'first' and is 'second'"):
         open_committer(table, **PIPELINE_OPTIONS | {"version": "second"})
