@@ -30,6 +30,11 @@ Six workers cannot show the [saturation after mass losses](bugs/mass-loss.md) of
 
 The random load also ran at ccc255a9, as `replacement` with seed 9101 and 800 inputs. It had no violation in 340 snapshots, under 16 faults and 72 killed deletions, and its peak was 570 of 640 MiB.
 
+At 4db085b4, `ordered` with seed 9102 and 1,600 inputs had none in 283 snapshots, under 17 faults.
+
+All 13 checks ran again at 74e36a2b. Only `worker_agreement` reported a violation, in six of six runs: its second job had the right rows, but ended after 6 s without the event `worker_excluded`.
+That verdict takes 5 to 9 s, also at ccc255a9, and the worker commits nothing meanwhile. The job now has 5,700 new inputs instead of 300, and had the event in three of three runs.
+
 ## Coverage
 
 | Group of promises | Random load | Targeted cases | Only the tests, or the [second load](promise-check.md#branches-stored-parts-watching-and-exports-from-ae9d7768-on) |

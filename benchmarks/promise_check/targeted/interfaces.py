@@ -43,7 +43,7 @@ def check_worker_agreement(cluster: CheckedCluster) -> None:
     for offset in "100":
         cluster.start_worker(OFFSET=offset)
     cluster.client.wait_for_workers(3)
-    for input_count in (300, 600):
+    for input_count in (300, 6000):  # The second job must outlast the check of that worker.
         job = cluster.submit_job(build_inputs(input_count).map(add_offset))
         cluster.wait_for_job("a majority agrees", job)
         cluster.compare_table("a differing worker emits no row", list_scaled(input_count, 1))
