@@ -116,11 +116,7 @@ class TableRun:
         # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly
         # failing inputs to the next one.
         self._error_guard = ErrorRateGuard(
-            max_error_rate,
-            self._outstanding,
-            snapshot.errors,
-            len(snapshot.outputs),
-            progress.error_count,
+            max_error_rate, snapshot.errors, len(snapshot.outputs), progress.error_count
         )
         self._type_conflicts = TypeConflicts(
             self.record.stages[len(spec.stages) - 1].name,
@@ -225,10 +221,6 @@ class TableRun:
         positions = self.progress.add_extension(extension)
         self._outstanding |= positions
         return positions
-
-    def set_unscanned_ratio(self, ratio: float) -> None:
-        """Take the estimated number of further inputs per input that the manifest has."""
-        self._error_guard.unscanned_ratio = ratio
 
     def withdraw_inputs(self, superseded: BitMap, outdated: BitMap) -> None:
         """Accept no outcome for `superseded`, and run none of `outdated` as a sample or canary."""

@@ -6,33 +6,24 @@ from pyroaring import BitMap
 
 from headrace.protocol.messages.outcome import ErrorEntry
 
-# A job stops only once this many inputs have an outcome, or at the end.
+# The rate is judged once this many inputs have an outcome, or at the end.
 MINIMUM_OUTCOME_COUNT = 1000
-# An entry has kilobytes of text, so older ones are committed.
-MAX_HELD_COUNT = 10_000
 
 
 class ErrorRateGuard:
-    """Holds error entries back while the error rate of the outcomes so far is above the limit.
+    """Holds error entries back while the error rate is above the limit.
 
-    The job stops once the rate would exceed it even if all `outstanding` inputs succeeded.
     Errors at `exempt_positions`, which had an entry before the job, do not count.
-
-    Attributes:
-        unscanned_ratio: For a growing manifest, the estimated further inputs per known input.
     """
 
     def __init__(
         self,
         max_error_rate: float | None,
-        outstanding: BitMap,
         exempt_positions: BitMap,
         success_count: int,
         error_count: int,
     ) -> None:
         self.success_count = success_count
-        self.unscanned_ratio = 0.0
-        self._outstanding = outstanding
         self._max_error_rate = 1.0 if max_error_rate is None else max_error_rate
         self._exempt_positions = exempt_positions
         self._error_count = error_count
@@ -54,20 +45,18 @@ class ErrorRateGuard:
         self._held = [entry for entry in self._held if entry.position not in positions]
 
     def release_entries(self, *, is_complete: bool) -> list[ErrorEntry]:
-        """Return the entries to commit now. `is_complete` requires that there is no violation."""
-        if is_complete or not self._is_above_limit():
-            entries, self._held = self._held, []
-            return entries
-        if len(self._held) <= MAX_HELD_COUNT or self._exceeds_job_limit():
+        """Return the entries to commit now. Call it only if `find_violation` returned None."""
+        if self._is_above_limit() and not is_complete:
             return []
-        entries, self._held = self._held[:-MAX_HELD_COUNT], self._held[-MAX_HELD_COUNT:]
+        entries, self._held = self._held, []
         return entries
 
     def find_violation(self, *, is_complete: bool) -> str | None:
         """Return why the job must stop, if it must. `is_complete` means that no input remains."""
         outcome_count = self._error_count + self.success_count
-        is_due = is_complete or outcome_count >= MINIMUM_OUTCOME_COUNT
-        if not (is_due and self._is_above_limit() and self._exceeds_job_limit()):
+        if not self._is_above_limit() or (
+            outcome_count < MINIMUM_OUTCOME_COUNT and not is_complete
+        ):
             return None
         entries = [entry for entry in self._held if entry.position not in self._exempt_positions]
         if not entries:
@@ -82,7 +71,3 @@ class ErrorRateGuard:
 
     def _is_above_limit(self) -> bool:
         return self._error_count > self._max_error_rate * (self._error_count + self.success_count)
-
-    def _exceeds_job_limit(self) -> bool:
-        known_count = self._error_count + self.success_count + len(self._outstanding)
-        return self._error_count > self._max_error_rate * known_count * (1 + self.unscanned_ratio)

@@ -120,8 +120,6 @@ class ManifestGrowth:
             self._reports_in_flight, self._queued_reports = self._queued_reports, []
             results = [report.result for report in self._reports_in_flight]
             self._outbox.add_command(ExtendManifest(self._job_id, results, not scans.pending_count))
-        for table in self._tables:
-            table.set_unscanned_ratio(scans.unscanned_ratio)
         if not (scans.pending_count or self._reports_in_flight):
             self._leases.is_open = False
             return

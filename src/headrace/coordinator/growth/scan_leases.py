@@ -126,11 +126,6 @@ class ScanLeases:
         """The objects whose last task has no result."""
         return len(self.unstarted_tasks) + len(self._open_scans)
 
-    @property
-    def unscanned_ratio(self) -> float:
-        """The number of pending objects per object that has been scanned."""
-        return self.pending_count / max(1, self.object_count - self.pending_count)
-
     def describe_outage(self) -> str:
         outage = next(iter(self._outages.values()), None)
         return f"waiting for the store: {outage.message}" if outage else ""
