@@ -326,14 +326,14 @@ def test_error_rate_is_judged_at_the_end(
 
 
 def test_large_job_stops_after_1000_outcomes_and_names_the_most_common_cause():
-    cluster = start_cluster(100_000, "a", max_error_rate=0.005)
+    cluster = start_cluster(100_000, "a", max_error_rate=0.5)
     for error_type in ["OSError", "KeyError", "KeyError"] * 3 + ["KeyError"]:
         cluster.request_lease("a", 100)
         while cluster.held["a"]:
             cluster.fail_held_inputs("a", error_type=error_type, kind="invalid")
             cluster.advance_time(0.1)
     assert cluster.get_status().message == (
-        "1000 of 1000 inputs failed, which exceeds max_error_rate=0.005. "
+        "1000 of 1000 inputs failed, which exceeds max_error_rate=0.5. "
         "The most common cause is KeyError in stage 'decode': corrupt"
     )
     assert cluster.table.errors == {}

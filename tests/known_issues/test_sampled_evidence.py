@@ -2,8 +2,26 @@
 
 import pytest
 
+from headrace.coordinator.attribution.error_rate import MINIMUM_OUTCOME_COUNT
 from tests.coordinator.test_long_inputs import CanaryRunner, start_last_input
 from tests.coordinator.test_row_identity import count_attempts
+from tests.support.coordinator_harness import start_cluster
+from tests.support.expected_failures import build_xfail_param
+
+
+@pytest.mark.parametrize(
+    "error_count", [100, build_xfail_param(300, reason="the first outcomes are the only sample")]
+)
+def test_invalid_first_inputs_do_not_exceed_the_error_rate_of_the_whole_job(error_count):
+    cluster = start_cluster(10 * MINIMUM_OUTCOME_COUNT, "a", max_error_rate=0.2)
+    cluster.report_bundle("a", cluster.request_lease("a", MINIMUM_OUTCOME_COUNT - error_count))
+
+    cluster.request_lease("a", error_count)
+    for _ in range(10):
+        cluster.fail_held_inputs("a", kind="invalid")
+        cluster.advance_time(0.1)
+
+    assert cluster.get_status().state == "running"
 
 
 # Not strict, since a sample can draw that unit.
