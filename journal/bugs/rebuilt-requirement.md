@@ -12,3 +12,6 @@ Of a package that each worker builds, only the Python files count, because compi
 **Cost.** A build that writes the time into a Python file now differs between workers. Pass a wheel instead.
 
 **Test.** `tests/worker/test_requirement_builds.py`.
+
+**Open.** A second independent test found that a wheel's `NAME.libs` was omitted, which is fixed. It also mixed builds through `-e`, `UV_FIND_LINKS`, and a directory's data files or prebuilt libraries.
+The installation does not show which files a build has generated, or whether a version came from an index with CPU and CUDA builds, so comparing all files would exclude equal workers. An editable checkout's source could be compared, and that is not built.

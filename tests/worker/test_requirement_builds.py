@@ -46,3 +46,21 @@ def test_branch_is_identified_by_its_commit(tmp_path):
     libraries = [install_package(tmp_path / str(i), item) for i, item in enumerate(origins)]
 
     assert libraries[0] == libraries[1] != libraries[2]
+
+
+def test_library_that_a_wheel_bundles_is_compared(tmp_path, monkeypatch):
+    monkeypatch.setitem(globals(), "ENTRIES", ["tagger.libs/libmodel.so"])
+
+    first = install_package(tmp_path / "first", WHEEL)
+
+    assert first != install_package(tmp_path / "second", WHEEL, ENTRIES[0])
+
+
+@pytest.mark.xfail(
+    strict=True, reason="equal sources may give other files on each worker", raises=AssertionError
+)
+@pytest.mark.parametrize("origin", [DIRECTORY, None], ids=["directory", "find_links"])
+def test_data_of_a_requirement_that_is_no_direct_wheel_is_compared(tmp_path, origin):
+    first = install_package(tmp_path / "first", origin)
+
+    assert first != install_package(tmp_path / "second", origin, "tagger/weights.bin")

@@ -20,7 +20,7 @@ _METADATA_PATTERN = re.compile(r"([^-]+)-([^-+]+)(\+[^-]*)?(-.*)?\.(dist|egg)-in
 # The top-level entry of a module in a RECORD file.
 _RECORD_PATTERN = re.compile(rb"\n(\w+)[/.]")
 # The entries of a RECORD file that are equal in each installation. A build may compile others.
-_WHEEL_ENTRY_PATTERN = re.compile(rb"\n\w+(?:/[^,\n]+|\.[^,/\n]+)(?<!\.pyc),sha256=[\w-]+")
+_WHEEL_ENTRY_PATTERN = re.compile(rb"\n(?![^/\n]*\.dist-info/)\w[^,\n]*(?<!\.pyc),sha256=[\w-]+")
 _SOURCE_ENTRY_PATTERN = re.compile(rb"\n\w[\w/]*\.py,sha256=[\w-]+")
 _PACKAGE_FILE_PATTERN = re.compile(r".*/(?:site|dist)-packages/(.*)")
 
