@@ -50,6 +50,11 @@ A job whose lender had not committed since its last loan waited 120 s, and then 
 | `max_concurrency=1`, three equal workers, no row at all; eight runs | 2.7 to 3.1 calls for each row. It was about 2.5 |
 | Two jobs of 24 s without any row, on two workers | 60 and 87 s |
 
-**Cost.** A first job with one worker keeps a borrowed one until its first row, which may leave the lender without any. On two workers, small first jobs beside a job with inputs of 30 s took 14 to 77 s instead of 4 s, and that job committed 17 of 40 inputs in 207 s instead of all.
+An independent test of this change found two regressions, which are fixed:
+
+- Only one job borrowed at a time, so one that had lost its workers blocked all later loans, and no timeout ended that. Each job now borrows among the workers that no earlier job needs.
+- A job with a table without rows kept a borrowed worker until its end, also against a higher priority. It now keeps one only for the reports that have awaited it, and none if other jobs are due all its workers. The urgent job took 11 s instead of over 200.
+
+**Cost.** Until its first row, a job with one worker borrows another again and again, which may leave the lender without any for minutes. On two workers, small first jobs beside a job with inputs of 30 s took 14 to 77 s instead of 4 s, and that job committed 17 of 40 inputs in 207 s instead of all.
 
 **Test.** `tests/coordinator/test_second_voter.py`.

@@ -1,6 +1,7 @@
 """Until a table has rows, no outcome is committed while a second voter has not been asked."""
 
 import pytest
+from pyroaring import BitMap
 
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S
 from headrace.coordinator.scheduling.scheduler import MAX_LEASE_COUNT
@@ -96,3 +97,46 @@ def test_job_without_a_commit_lends_again_after_an_interval_that_doubles(loan_co
 
     assert cluster.take_messages("a", control.LeaveRun)
     assert not cluster.table.outputs
+
+
+def test_job_returns_a_borrowed_worker_although_it_has_further_empty_outputs():
+    cluster = Cluster().start_first_job("b")
+    cluster.compute_row = lambda *_: None
+    cluster.submit_job("other", table_uri="/other")
+    cluster.connect_worker("a")
+    cluster.finish_input("b", row=None)
+    cluster.run_workers(ROW_TIMEOUT_S + 3)
+    assert cluster.take_messages("a", control.LeaveRun)
+    cluster.send_message("a", control.Register(cluster.specs["a"], None, BitMap()))
+
+    for _ in range(20):
+        cluster.finish_input("b", row=None)
+        cluster.run_workers(0.5)
+
+    assert cluster.table.outputs
+    assert cluster.take_messages("a", control.LeaveRun)
+
+
+def test_job_with_a_higher_priority_gets_the_workers_of_a_vote():
+    cluster = start_job_beside_another()
+    cluster.finish_inputs("x")
+    cluster.run_workers(3)
+
+    cluster.submit_job("urgent", table_uri="/urgent", priority=1)
+    cluster.run_workers(3)
+
+    assert cluster.take_messages("x", control.LeaveRun)
+
+
+def test_job_that_only_keeps_its_voters_blocks_no_other_loan():
+    cluster = Cluster().start_first_job("x")
+    cluster.machine._open_jobs[RUN_ID].run.count_missing_voters = lambda: {0: 0}
+    for job_id, worker_id in [("borrower", "a"), ("lender", "b")]:
+        cluster.submit_job(job_id, table_uri=f"/{job_id}")
+        cluster.connect_worker(worker_id)
+        cluster.run_workers(3)
+
+    cluster.machine._open_jobs["borrower"].run.count_missing_voters = lambda: {0: 1}
+    cluster.run_workers(3)
+
+    assert [key for key in "xab" if cluster.take_messages(key, control.LeaveRun)] == ["b"]

@@ -26,7 +26,7 @@ from headrace.coordinator.profiles import ProfileRelay
 from headrace.coordinator.run import RECOVERY_DELAY_S, Run
 from headrace.coordinator.scheduling.allocation import JobDemand, WorkerOffer, allocate_workers
 from headrace.coordinator.scheduling.desired_workers import DesiredWorkers
-from headrace.coordinator.scheduling.electorate import Electorate, borrow_voters
+from headrace.coordinator.scheduling.electorate import Electorate, select_voters
 from headrace.coordinator.scheduling.jobs import (
     NOTICE_DELAY_S,
     Job,
@@ -618,14 +618,20 @@ class Coordinator:
     def _borrow_voters(
         self, jobs: list[Job], offers: list[WorkerOffer], allocation: dict[str, str]
     ) -> dict[str, str]:
-        """Only one job borrows at a time, because two majorities overlap."""
-        ids = {job.job_id for job in jobs if self._is_recovering_from_loan(job)}
+        """A job takes no voter of an earlier one, so the first of them always finishes its vote."""
+        recovering_ids = {job.job_id for job in jobs if self._is_recovering_from_loan(job)}
+        served_ids = set(allocation.values())
         for job in sorted(jobs, key=lambda job: -job.effective_priority):
-            open_job = self._open_jobs.get(job.job_id)
-            if open_job and open_job.run and (counts := open_job.run.count_missing_voters()):
-                if not open_job.run.has_disagreement:
-                    offers = [offer for offer in offers if offer.job_id not in ids - {job.job_id}]
-                return borrow_voters(job.job_id, job.get_spec().stages, counts, offers, allocation)
+            run = open_job.run if (open_job := self._open_jobs.get(job.job_id)) else None
+            if run is None or not (counts := run.count_missing_voters()):
+                continue
+            if not (run.has_disagreement or job.job_id in served_ids):
+                continue  # Other jobs are due all its workers.
+            excluded_ids = set() if run.has_disagreement else recovering_ids - {job.job_id}
+            usable = [offer for offer in offers if offer.job_id not in excluded_ids]
+            voter_ids = select_voters(job.job_id, job.get_spec().stages, counts, usable, allocation)
+            allocation = allocation | dict.fromkeys(voter_ids, job.job_id)
+            offers = [offer for offer in offers if offer.spec.worker_id not in voter_ids]
         return allocation
 
     def _is_recovering_from_loan(self, job: Job) -> bool:

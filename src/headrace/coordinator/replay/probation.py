@@ -109,6 +109,8 @@ class Probation:
         self._tie_start_s = math.inf
         # The empty outputs that were held by then are confirmed, even if that takes a move.
         self._confirmation_s = -math.inf
+        # When the job last lacked a voter that it has asked another job for.
+        self._loan_s = -math.inf
         self._last_rows_s = self._result_s = -math.inf
         self._is_due = False
 
@@ -283,8 +285,9 @@ class Probation:
         self._limits.voter_shares.pop(self._context.table_index, None)
         election = self._election
         if election is None or self._voters.list_borrowing_indexes(self._indexes):
-            # The job keeps a borrowed worker while reports are held, which may ask for another.
-            indexes = self.missing_voter_counts if self._held else ()
+            # The job keeps a borrowed worker only for the reports that have awaited it.
+            is_needed = any(item.start_s <= self._loan_s for item in self._held.values())
+            indexes = self.missing_voter_counts if is_needed else ()
             self.missing_voter_counts = dict.fromkeys(indexes, 0)
             return None
         if self._voters.awaits_voters(self._indexes):
@@ -323,6 +326,8 @@ class Probation:
                     is_due = decision == "hold" and self._is_confirmation_due(item)
                     if is_due and not self._borrow_voters():
                         decision = self._judge_empty_outputs(report)
+                    else:  # Its votes would time out meanwhile.
+                        self._empty_checks.pop(str(key), None)
                 elif _is_empty_bundle(report):
                     decision = self._judge_empty_outputs(report)
                 elif self._voters.list_borrowing_indexes(self._indexes):
@@ -382,6 +387,7 @@ class Probation:
         if indexes := self._voters.list_borrowing_indexes(self._indexes):
             self._voters.start_borrowing()
             self.missing_voter_counts = dict.fromkeys(indexes, 1)
+            self._loan_s = self._context.time_s
         return bool(indexes)
 
     def _is_confirmation_due(self, item: HeldReport) -> bool:
@@ -536,6 +542,7 @@ class Probation:
             for index in tie[0]
             if self._electorate.count_outside_voters(stages[index]).total_count
         }
+        self._loan_s = time_s
         timeout_s = BORROW_TIMEOUT_S if self.missing_voter_counts else _TIE_TIMEOUT_S
         if time_s >= self._tie_start_s + timeout_s:
             self.fault = redact_and_truncate(_NO_MAJORITY.format(tie[1]))

@@ -44,14 +44,14 @@ def count_missing_votes(vote_count: int, voter_count: int) -> int:
     return max(voter_count // 2 + 1 - vote_count, 0)
 
 
-def borrow_voters(
+def select_voters(
     job_id: str,
     stages: Sequence[StageSpec],
     missing_counts: Mapping[int, int],
     offers: Sequence[WorkerOffer],
     allocation: Mapping[str, str],
-) -> dict[str, str]:
-    """Return `allocation` with the job's members kept, and `missing_counts` more by stage index."""
+) -> set[str]:
+    """Return the ids of the job's members, and of `missing_counts` more by stage index."""
     offers = [offer for offer in offers if job_id not in offer.excluded_job_ids]
     voter_ids = [offer.spec.worker_id for offer in offers if offer.job_id == job_id]
 
@@ -63,4 +63,4 @@ def borrow_voters(
     for index, count in missing_counts.items():
         capable_ids = [item.spec.worker_id for item in others if item.spec.can_run(stages[index])]
         voter_ids += capable_ids[:count]
-    return {**allocation, **dict.fromkeys(voter_ids, job_id)}
+    return set(voter_ids)
