@@ -129,3 +129,33 @@ def test_fetching_a_reused_file_fails_the_job(tmp_path):
 
     with pytest.raises(hr.JobFailedError, match="Write one file per row"):
         pipeline.run(memory="768MiB", cpus=1)
+
+
+def test_fetching_a_reused_file_by_its_uri_fails_the_job(tmp_path):
+    rows = hr.from_items([0]).flat_map(build_writer(tmp_path))
+    rows = rows.map(lambda row: {"uri": Path(row["path"]).as_uri()}).fetch()
+
+    with pytest.raises(hr.JobFailedError, match="Write one file per row"):
+        rows.write_delta(tmp_path / "table").run(memory="768MiB", cpus=1)
+
+
+def build_batch_pipeline(directory, *, is_reused):
+    def write_frames(batch):
+        paths = [directory / f"frame-{0 if is_reused else item}" for item in batch["item"]]
+        for path, item in zip(paths, batch["item"], strict=True):
+            path.write_text(str(item))
+        return {"path": list(map(str, paths))}
+
+    rows = hr.from_items(range(200)).map_batches(write_frames, batch_size=4, max_concurrency=1)
+    return rows.map(read_frame).write_delta(directory / "table")
+
+
+def test_reading_a_file_that_a_batch_stage_reuses_fails_the_job(tmp_path):
+    with pytest.raises(hr.JobFailedError, match="Write one file per row"):
+        build_batch_pipeline(tmp_path, is_reused=True).run(memory="768MiB", cpus=1)
+
+
+def test_batch_stage_may_write_one_file_per_row(tmp_path):
+    status = build_batch_pipeline(tmp_path, is_reused=False).run(memory="768MiB", cpus=1)
+
+    assert (status.row_count, status.error_count) == (200, 0)

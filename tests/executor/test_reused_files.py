@@ -1,8 +1,12 @@
 import os
 from contextlib import nullcontext
+from pathlib import Path
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
+from headrace.batch.columns import Columns
 from headrace.errors import StageContractError
 from headrace.executor.failures.retries import RetryBudget, start_generator
 from headrace.executor.state_checks.reused_files import ReusedFileGuard
@@ -87,3 +91,37 @@ def test_stage_may_read_a_marked_file_that_its_subprocess_has_written(tmp_path):
     paths.add_path(str(path))
 
     reader.observe_open(str(path), os.O_RDONLY)
+
+
+@pytest.mark.parametrize(
+    "convert_path",
+    [lambda path: [path], lambda path: {"index": 0, "path": str(path)}, Path.as_uri],
+    ids=["list", "dict", "uri"],
+)
+def test_path_is_found_in_a_list_a_dict_or_a_uri(tmp_path, convert_path):
+    guard, path = create_guard(tmp_path, "write"), tmp_path / "frame 1"
+    write_file(guard, path, "a")
+
+    assert guard.list_written_paths({"value": convert_path(path), "empty": []}) == [str(path)]
+
+
+def test_file_with_an_equal_start_and_end_is_compared_by_its_middle(tmp_path):
+    writer, path = create_guard(tmp_path, "write"), tmp_path / "file"
+    for text in "ab":
+        writer.record_output(write_file(writer, path, text.center(100_000)), "x", 1)
+
+    with pytest.raises(StageContractError):
+        create_guard(tmp_path, "read").observe_open(str(path), os.O_RDONLY)
+
+
+@pytest.mark.parametrize(("input_ids", "is_refused"), [("yx", False), ("zx", True)])
+def test_batch_may_rewrite_the_files_of_retried_inputs(tmp_path, input_ids, is_refused):
+    writer = create_guard(tmp_path, "write")
+    for attempt_id, (names, batch_ids) in enumerate([("xy", "xy"), ("yx", input_ids)]):
+        paths = [write_file(writer, tmp_path / name, str(attempt_id))["path"] for name in names]
+        segments = [Mock(input_id=item, attempt_id=attempt_id, row_count=1) for item in batch_ids]
+        columns = Columns(path=np.array(list(map(str, paths))), empty=np.empty((2, 0), object))
+        writer.record_batch(columns, segments)
+
+    with pytest.raises(StageContractError) if is_refused else nullcontext():
+        create_guard(tmp_path, "read").observe_open(str(tmp_path / "y"), os.O_RDONLY)

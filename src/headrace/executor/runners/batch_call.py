@@ -103,6 +103,8 @@ class BatchCaller:
         try:
             repeat_call = partial(self._repeat_call, call)
             result = self.order_probe.align_result(self._call_with_retries(call), repeat_call)
+            if not self._stage.feeds_writer:
+                context.reused_files.record_batch(result, (s.segment for s in call.row_slices))
             call.is_borrowed = self.calls.empty() or not self._detach_result(result)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             exit_if_forked(error)

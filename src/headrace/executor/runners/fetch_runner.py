@@ -10,6 +10,7 @@ from headrace.errors import StageOutputError
 from headrace.executor.process.context import ExecutorContext
 from headrace.executor.runners.output import SegmentWriter
 from headrace.executor.runners.row_slices import create_child
+from headrace.executor.state_checks.reused_files import convert_file_uri
 from headrace.protocol.messages.executor import DiscardAttempts, OpenCalls, QueryOpenCalls, RunTask
 from headrace.protocol.messages.segment import Segment
 from headrace.protocol.status_cell import IDLE
@@ -89,8 +90,8 @@ class FetchRunner:
                     f"fetch expects text in the column 'uri', but the row has {uri!r} there; "
                     f"its columns are {list(row)}"
                 )
-            if "://" not in uri:
-                self._context.reused_files.observe_open(uri, os.O_RDONLY)
+            if "://" not in (path := convert_file_uri(uri)):
+                self._context.reused_files.observe_open(path, os.O_RDONLY)
             # Rows arrive in any order, so each becomes a segment of its own.
             source = create_child(segment, index, segment.row_count, 1)
             key = next(self._keys)

@@ -10,15 +10,18 @@ import stat
 import sys
 import zlib
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from itertools import islice
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple
+from urllib.parse import unquote
 
-from headrace.batch.columns import Row
+from headrace.batch.columns import Columns, Row
 from headrace.errors import StageContractError
 from headrace.executor.process.observation import open_unobserved
 from headrace.executor.state_checks.file_markers import FileMarkers
 from headrace.protocol.messages.job import StageSpec
+from headrace.protocol.messages.segment import Segment
 from headrace.protocol.truncated_paths import TruncatedPaths
 from headrace.units import KIB
 
@@ -26,8 +29,10 @@ _MAX_PATH_COUNT = 4096
 _MAX_PATH_LENGTH = 4096
 # A stage that reads such files meets one of the first few.
 _MAX_MARKER_COUNT = 64
-# A file's checksum covers this much of its start and of its end.
+# A file's checksum covers this much of its start, of its middle and of its end.
 _SAMPLE_BYTES = 16 * KIB
+# This many values of a nested dict are checked, so that a large one adds no cost.
+_MAX_NESTED_COUNT = 8
 
 
 class _Content(NamedTuple):
@@ -82,8 +87,7 @@ class ReusedFileGuard:
         """Return the values of `row` that name a file which this executor has just written."""
         if not (self._written_paths or self._truncated_paths) or type(row) is not dict:
             return []
-        texts = (str(value) for value in row.values() if isinstance(value, str | PurePath))
-        return [text for text in texts if len(text) <= _MAX_PATH_LENGTH and self._has_written(text)]
+        return list(filter(self._has_written, _list_paths(row.values())))
 
     def record_output(self, row: Row, input_id: str, attempt_id: int, stage_count: int = 0) -> None:
         """Note that `row` leaves for a queue, after the first `stage_count` stages or else all."""
@@ -97,6 +101,20 @@ class ReusedFileGuard:
                 is_retry = previous.input_id == input_id and previous.attempt_id != attempt_id
                 if previous.checksum != content.checksum and not is_retry:
                     self._mark_path(path, stage_count or len(self._stage_names))
+
+    def record_batch(self, columns: Columns, segments: Sequence[Segment]) -> None:
+        """Call `record_output` for each row of `columns`, which are those of `segments`."""
+        if not (self._written_paths or self._truncated_paths):
+            return
+        segments = list(segments)
+        for name, column in columns.items():
+            if column.dtype.kind not in "OU" or not column.size:
+                continue
+            values = column.reshape(len(column), -1)[:, 0].tolist()
+            if any(map(self._has_written, _list_paths(values))):
+                sources = (segment for segment in segments for _ in range(segment.row_count))
+                for value, segment in zip(values, sources, strict=False):
+                    self.record_output({name: value}, segment.input_id, segment.attempt_id)
 
     def _has_written(self, text: str) -> bool:
         if self._truncated_paths and self._truncated_paths.take_path(text):
@@ -116,6 +134,29 @@ class ReusedFileGuard:
             raise error
 
 
+def convert_file_uri(text: str) -> str:
+    """Return the path of a `file:///` URI, and any other `text` unchanged."""
+    return unquote(text.removeprefix("file://")) if text.startswith("file:///") else text
+
+
+def _list_paths(values: Iterable[Any], *, is_nested: bool = False) -> list[str]:
+    """Return the `values` that may be paths. The first item of a list stands for the others."""
+    paths = []
+    for value in values:
+        if isinstance(value, str):
+            if len(value) <= _MAX_PATH_LENGTH:
+                paths.append(convert_file_uri(value) if "://" in value else str(value))
+        elif (value_type := type(value)) in (list, tuple, dict):
+            if not is_nested:
+                items = (
+                    islice(value.values(), _MAX_NESTED_COUNT) if value_type is dict else value[:1]
+                )
+                paths += _list_paths(items, is_nested=True)
+        elif isinstance(value, PurePath):
+            paths.append(str(value))
+    return paths
+
+
 def _store_newest(items: OrderedDict[str, Any], key: str, value: object) -> None:
     items.pop(key, None)
     items[key] = value
@@ -129,5 +170,9 @@ def _compute_checksum(path: str) -> int:
         raise FileNotFoundError(path)
     with open_unobserved(path, "rb") as file:
         head, size_bytes = file.read(_SAMPLE_BYTES), file.seek(0, os.SEEK_END)
-        file.seek(max(len(head), size_bytes - _SAMPLE_BYTES))
-        return zlib.crc32(b"%d:%b%b" % (size_bytes, head, file.read(_SAMPLE_BYTES)))
+        checksum = zlib.crc32(b"%d:%b" % (size_bytes, head))
+        if size_bytes > len(head):
+            for offset in ((size_bytes - len(head)) // 2, size_bytes - len(head)):
+                file.seek(offset)
+                checksum = zlib.crc32(file.read(_SAMPLE_BYTES), checksum)
+        return checksum
