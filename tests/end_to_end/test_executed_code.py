@@ -58,6 +58,26 @@ class Lazy:
     def forward(self):
         return self.load_model().forward()
 """
+# What defines `Net`, and the expression that gives an object with `forward` from it.
+NESTED_NETS = {
+    "local_class": (
+        "def Net():\n class Local:\n  def forward(self): return 100 * get_scale()\n return Local()",
+        "{}Net')()",
+    ),
+    "closure": ("def Net(): return lambda: 100 * get_scale()", "Model(forward={}Net')())"),
+    "nested_class": (
+        "class Net:\n class Inner:\n  def forward(self): return 100 * get_scale()",
+        "{}Net.Inner')()",
+    ),
+    "static_method": (
+        "class Net:\n @staticmethod\n def forward(): return 100 * get_scale()",
+        "Model(forward={}Net.forward'))",
+    ),
+    "cached_function": (
+        "import functools\n@functools.cache\ndef Net(): return 100 * get_scale()",
+        "Model(forward={}Net'))",
+    ),
+}
 
 
 def build_package(model, net=NET, imports=""):
@@ -117,6 +137,18 @@ PROJECTS = {
         "",
         True,
     ),
+    **{
+        f"library_lookup_of_{name}": (
+            build_package(
+                model.format("logging.config.BaseConfigurator({}).resolve('studio.net."),
+                NET.replace("class Net:", "class Unused:") + definition,
+                "import logging.config, studio.net\nfrom types import SimpleNamespace as Model",
+            ),
+            "",
+            True,
+        )
+        for name, (definition, model) in NESTED_NETS.items()
+    },
     "run_path": (
         build_package('runpy.run_path(os.path.dirname(__file__) + "/net.py")["Net"]()'),
         "",
@@ -186,6 +218,44 @@ def test_edit_of_code_that_only_data_names_is_refused(request, run_job, tmp_path
 def test_class_that_the_stage_names_may_read_an_edited_dict(run_job, tmp_path):
     """The syntax of `SCALES` differs, but the fingerprint has only the key that `Net` reads."""
     net = 'SCALES = {"used": 1, "unused": 2}' + NET.replace("return 1.00", 'return SCALES["used"]')
+    for path, text in build_package("Net()", net, "from studio.net import Net").items():
+        (tmp_path / path).parent.mkdir(exist_ok=True)
+        (tmp_path / path).write_text(text)
+    run_job(2)
+    (tmp_path / "studio/net.py").write_text(net.replace('"unused": 2', '"unused": 3'))
+
+    run_job(3)
+
+
+@pytest.mark.parametrize("run_job", ["local"], indirect=True)
+def test_nested_code_that_the_stage_names_may_read_an_edited_dict(run_job, tmp_path):
+    """The stage keeps a cached function, and a generator whose code belongs to a decorator."""
+    net = """
+import functools
+SCALES = {"used": 1, "unused": 2}
+
+def repeat(function):
+    @functools.wraps(function)
+    def repeat_call():
+        while True:
+            yield function() * SCALES["used"]
+    return repeat_call
+
+@repeat
+def get_scores():
+    return 100
+
+@functools.cache
+def get_scale():
+    return SCALES["used"]
+
+class Net:
+    def __init__(self):
+        self.scores, self.get_scale = get_scores(), get_scale
+
+    def forward(self):
+        return next(self.scores) * self.get_scale()
+"""
     for path, text in build_package("Net()", net, "from studio.net import Net").items():
         (tmp_path / path).parent.mkdir(exist_ok=True)
         (tmp_path / path).write_text(text)

@@ -18,7 +18,12 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from headrace.executor.process.code_references import Reference, observe_import_calls, set_digester
+from headrace.executor.process.code_references import (
+    Reference,
+    get_qualified_name,
+    observe_import_calls,
+    set_digester,
+)
 from headrace.executor.process.observation import (
     get_module_variable,
     is_exempt_module,
@@ -54,9 +59,15 @@ def enable_code_digests(
 
 
 def list_references(definitions: Iterable[Any]) -> list[Reference]:
-    """Return the module and the name of each function and class among `definitions`."""
-    values = (value for value in definitions if issubclass(type(value), type | FunctionType))
-    return sorted({(str(value.__module__), value.__name__) for value in values})
+    """Return the module and the names of each function and class among `definitions`."""
+    references = set()
+    for value in definitions:
+        if issubclass(type(value), type | FunctionType):
+            # The wrapper of a decorator has the `__module__` of the function that it wraps.
+            owner = value.__globals__.get("__name__") if type(value) is FunctionType else None
+            references.add((str(owner or value.__module__), get_qualified_name(value)))
+            references.add((str(value.__module__), value.__name__))
+    return sorted(references)
 
 
 class _ModuleIndex:

@@ -8,7 +8,7 @@ import opcode
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate
-from types import FrameType, FunctionType, ModuleType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 # A module, and one of its variables, with any attributes, or "" for all.
@@ -18,6 +18,9 @@ CodeDigester = Callable[[Iterable[Reference], Iterable[str]], dict[str, str]]
 
 # These load the stages and the rows, which the fingerprint covers.
 _ENGINE_PACKAGES = ("headrace", "cloudpickle")
+_CACHE_TYPE: type = type(functools.cache(len))
+# A comprehension has a code object too, which no stage keeps.
+_COMPREHENSION_NAMES = ("<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>")
 
 _import_function = builtins.__import__
 _digester: CodeDigester | None = None
@@ -29,8 +32,9 @@ _new_references: list[Reference] = []
 _new_digests: dict[str, str] = {}
 # The definitions that the code of this executor's stages names. Their fingerprints cover them.
 _named_references: set[Reference] = set()
-# The other local definitions, and the reference count of each at the latest check.
-_definitions: dict[Reference, object] = {}
+# The other local definitions, by top-level name and id, and the reference count of each at the
+# latest check.
+_definitions: dict[tuple[Reference, int], object] = {}
 _reference_counts: list[int] = []
 
 
@@ -109,20 +113,55 @@ def _record_retained_definitions() -> None:
     if counts != _reference_counts:
         for key, count, old_count in zip(_definitions, counts, _reference_counts, strict=True):
             if count > old_count:
-                _add_reference(key, None)
+                _add_reference(key[0], None)
         _reference_counts[:] = counts
 
 
-def _iterate_unnamed_definitions() -> Iterator[tuple[Reference, object]]:
-    """Yield the top-level classes and functions of the loaded local modules."""
+def _iterate_unnamed_definitions() -> Iterator[tuple[tuple[Reference, int], object]]:
+    """Yield the classes and functions of the loaded local modules."""
     for module_name, module in sys.modules.copy().items():
         is_local = type(module) is ModuleType and _is_local_module and _is_local_module(module_name)
         variables = vars(module) if is_local else {}
         for name, value in variables.copy().items():
-            is_definition = issubclass(type(value), type | FunctionType)
+            is_definition = issubclass(type(value), (type, FunctionType, _CACHE_TYPE))
             is_own = is_definition and getattr(value, "__module__", None) == module_name
-            if is_own and value.__name__ == name and (module_name, name) not in _named_references:
-                yield (module_name, name), value
+            if is_own and getattr(value, "__name__", None) == name:
+                for item in _iterate_nested_definitions(value, module_name, name):
+                    yield ((module_name, name), id(item)), item
+
+
+def _iterate_nested_definitions(value: Any, module_name: str, name: str) -> Iterator[object]:
+    """Yield `value`, whose qualified name is `name`, and what a stage can hold without it.
+
+    That is a nested class, a static method, or the code of a closure or of a local class's method.
+    """
+    if (module_name, name) in _named_references:
+        return
+    yield value
+    function = getattr(value, "__wrapped__", None) if type(value) is _CACHE_TYPE else value
+    code = function.__code__ if type(function) is FunctionType else function
+    members: list[Any] = []
+    if type(code) is CodeType:
+        constants = (item for item in code.co_consts if type(item) is CodeType)
+        members += (item for item in constants if item.co_name not in _COMPREHENSION_NAMES)
+    elif issubclass(type(value), type):
+        for member in vars(value).copy().values():
+            if type(member) in (staticmethod, classmethod):
+                members.append(member.__func__)
+            elif issubclass(type(member), type):
+                members.append(member)
+    for member in members:
+        # The code of a library's decorator, or an alias, belongs to another definition.
+        if (member_name := get_qualified_name(member)).startswith(f"{name}."):
+            yield from _iterate_nested_definitions(member, module_name, member_name)
+
+
+def get_qualified_name(value: Any) -> str:
+    """Return the source name of a class or of code, which `functools.wraps` cannot change."""
+    code = value.__code__ if type(value) is FunctionType else value
+    if type(code) is CodeType:
+        return code.co_qualname
+    return str(value.__qualname__) if issubclass(type(value), type) else ""
 
 
 def observe_import_calls() -> None:
