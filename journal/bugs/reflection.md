@@ -24,7 +24,10 @@ Recording the class of each live object after the construction sees any lookup, 
 after the stage's import, before each message. It skips the definitions that the client has reached from the stages' code, so ordinary programs keep the finer digest of the fingerprint.
 A walk of the instance would take memory in proportion to the model, and miss a cached loader. The cost is one `getrefcount` per such definition and message.
 
-**Not solved.** A class that a library finds, uses and drops leaves the process as it was, like one that nothing uses. Counting each local subclass of a library's class would refuse an edit of every unused `nn.Module`,
+An independent test of the worker found that only top-level objects were counted, so a factory's local class, a closure, a nested class, a static method and a function under `lru_cache` passed. These now count for their top-level
+definition, the first two by the code objects that a live function holds. The client also sends qualified names, so a decorator's wrapper that the stage names keeps the finer digest. With 1,155 definitions, that is 100 more objects, and 23 instead of 21 µs per check.
+
+**Not solved.** A factory whose result holds none of its code, such as an `nn.Sequential`, leaves no reference. Likewise, a class that a library finds, uses and drops leaves the process as it was, like one that nothing uses. Counting each local subclass of a library's class would refuse an edit of every unused `nn.Module`,
 and seeing the call needs `sys.setprofile` on Python 3.11.
 
 **Tests.** `test_edit_of_code_that_only_data_names_is_refused` in `tests/end_to_end/test_executed_code.py`.

@@ -40,6 +40,22 @@ The engine also made a fused program wrong: in a retry it ran a generator ahead,
 executor's status cell, which the executor consults for the text values of its rows. It also checks each gated read against the markers (`worker/observation/reused_file_monitor.py`), and `fetch` checks each local path.
 Deciding by content instead cannot work: two JPEG frames share a longer prefix than two states of a SQLite database. The cost is one `access` per gated open, and a CRC per text value once an executor has truncated any file.
 
+**Further forms,** which an independent test of the worker found: 36 to 39 of 40 rows were wrong. The check now also runs after a `map_batches` call, reads the first item of a list, the first 8 values of a dict and a `file:///` URI,
+and adds 16 KiB from the middle of the file to the checksum, since frames with black bars have equal ends. An executor that has truncated no file pays nothing. In one that has, a queued row of four values
+takes 1.6 instead of 1.0 µs, or 3.5 µs with a list and a dict, and a batch 0.6 µs per text value.
+
+These forms stay open, without an attempt:
+
+| Form | Reason |
+|---|---|
+| The row names only the directory | Any overwritten file below it would count, such as a progress file beside one output per row |
+| `seek(0)` and `truncate()` on an open file | No audit event or gated call occurs, and the content alone looks like an update in place |
+| A subprocess writes many files per row | They evict each other from the 31 slots, and any fixed size has such a limit |
+| A change outside the samples, or a path deeper in a value | The check would read each whole file again, or walk each value of each row |
+
+Fusion is no protection: the planner may divert the rows of a fused stage at any time, so such a program stops in some runs and not in others. Keeping each row that names a written file in its executor
+would serialize the correct programs that write one file per row.
+
 **Limit.** Without the gate, a truncation and an update in place by a subprocess leave the same inode, size and times, so only Python's opens count. A rename onto the path is accepted, since careful programs fill a cache that way. The marker is on one worker.
 Rows that were committed before the job stopped may be wrong.
 
