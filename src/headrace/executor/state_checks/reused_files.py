@@ -102,7 +102,7 @@ class ReusedFileGuard:
                 if previous.checksum != content.checksum and not is_retry:
                     self._mark_path(path, stage_count or len(self._stage_names))
 
-    def record_batch(self, columns: Columns, segments: Sequence[Segment]) -> None:
+    def record_batch(self, columns: Columns, segments: Iterable[Segment]) -> None:
         """Call `record_output` for each row of `columns`, which are those of `segments`."""
         if not (self._written_paths or self._truncated_paths):
             return
