@@ -20,4 +20,19 @@ The real job takes 10 s, with 30 rows and 3 entries. Of 400 simulated jobs with 
 
 **Open.** The 17th such input before any that fits, or one that fails twice on a worker that has finished nothing, still makes the worker leave. Until an input fits, the reports equal those of a worker that is too small.
 
+## Calls that allocate in several steps (open)
+
+An independent test of the changes split each oversized allocation into 3 or 180 arrays, and the job failed again after 4 loads.
+The call's own earlier arrays count as growth that a retry might free, so the input is repeated with smaller windows. Its three reloads take the progress of 12 finished inputs, wherever it is in the manifest.
+Each cell below is one real job with three arrays per call. No option was kept.
+
+| Option | 3 oversized, 30 small | 5 oversized, 30 small | 30 small, 5 oversized | 33 oversized |
+|---|---|---|---|---|
+| Unchanged | Fails after 4 loads | Not run | Fails after 17 loads | Fails after 4 loads |
+| Postpone a model's input before its first retry | Succeeds with 12 loads, but fails with only 10 small inputs | Fails after 16 loads | Fails after 16 loads | Fails after 20 loads |
+| Forget the reloads when an input is postponed | Fails after 4 loads | Fails after 4 loads | Not run | Fails after 4 loads |
+
+The first option only moves the reloads, and would delay a valid first input that fits in a retry by up to 15 s. With the second, the worker has left before that helps. Unchanged, 100 small inputs before 8 oversized ones succeed with 25 loads.
+Not counting the reloads at all would let a worker that is too small load its model several times for each of 16 inputs. Skipping the retries would give an entry to an input that fits once the other heaps are smaller.
+
 **Tests.** `tests/simulation/test_oversized_first_inputs.py` and `tests/faults/test_oversized_first_inputs.py`.

@@ -6,8 +6,10 @@ from headrace.protocol.messages.job import WorkerSpec
 from headrace.units import GIB, MIB
 from headrace.worker.memory.oversize import MAX_POSTPONED_COUNT
 from simulation import stage_executors
+from simulation.executor import Executor
 from simulation.runner import run_seed
 from simulation.scenario import InputProfile, Scenario, build_stages
+from tests.support.expected_failures import build_xfail_param
 
 
 @pytest.fixture(autouse=True)
@@ -54,3 +56,19 @@ def test_job_fails_without_entries_if_no_input_fits(oversized_count):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no input has shown that stages fit")
 def test_job_succeeds_after_more_oversized_inputs_than_are_postponed():
     run_job(MAX_POSTPONED_COUNT + 1, 30)
+
+
+@pytest.mark.parametrize(
+    "oversized_count", [1, build_xfail_param(3, reason="reloads for retries count as thrashing")]
+)
+def test_job_succeeds_if_oversized_inputs_allocate_in_steps(oversized_count, monkeypatch):
+    allocate_heap = Executor.allocate_heap
+
+    def allocate_in_steps(executor, size_bytes):
+        step_count = 8 if size_bytes == stage_executors.OVERSIZED_BYTES else 1
+        for _ in range(step_count):
+            yield from allocate_heap(executor, size_bytes // step_count)
+
+    monkeypatch.setattr(Executor, "allocate_heap", allocate_in_steps)
+
+    run_job(oversized_count, 30)
