@@ -15,7 +15,7 @@ from headrace.table.maintenance import compaction, vacuum
 from headrace.table.maintenance.compaction import CompactionResult, compact_table
 from headrace.table.maintenance.vacuum import vacuum_table
 from tests.support.table_jobs import clean_log, start_job, write_bundle
-from tests.support.table_runs import TWO_ROWS, assert_current, list_live_files, run_job
+from tests.support.table_runs import ERROR, TWO_ROWS, assert_current, list_live_files, run_job
 
 VERSIONS = dict.fromkeys("abcdef", TWO_ROWS)
 DAY_S = 86_400
@@ -120,3 +120,42 @@ def test_vacuum_continues_if_a_job_prunes_the_records_that_it_reads(tmp_path, mo
     monkeypatch.setattr(RecordChain, "iterate_file_paths", run_job_and_iterate)
 
     assert vacuum_table(tmp_path, retention_hours=0) == expected_paths != []
+
+
+def hide_last_error_log_entries(table, first_versions):
+    """Move the error log's entries after a job of `first_versions` to the returned directory."""
+    log_directory, hidden_directory = table / "_errors/_delta_log", table.parent / "hidden"
+    run_job(table, first_versions)
+    first_paths = set(log_directory.iterdir())
+    for input_ids in ("x", "xy", "xyz"):
+        run_job(table, first_versions | dict.fromkeys(input_ids, ERROR))
+    for input_id in "ef":  # The chain then has no change of an error entry.
+        delete_inputs(table, [input_id])
+        run_job(table, {input_id: TWO_ROWS})
+    hidden_directory.mkdir()
+    for path in set(log_directory.iterdir()) - first_paths:
+        shutil.move(path, hidden_directory)
+    return hidden_directory
+
+
+def test_error_files_are_kept_if_the_listing_of_their_log_ends_early(tmp_path):
+    table, first_versions = tmp_path / "table", VERSIONS | {"w": ERROR}
+    hidden_directory = hide_last_error_log_entries(table, first_versions)
+
+    vacuum_table(table, retention_hours=0)
+
+    shutil.copytree(hidden_directory, table / "_errors/_delta_log", dirs_exist_ok=True)
+    assert_current(table, first_versions | dict.fromkeys("xyz", ERROR))
+
+
+@pytest.mark.parametrize("first_versions", [VERSIONS, VERSIONS | {"w": ERROR}])
+def test_deleted_error_entry_is_erased_from_a_file_that_an_older_log_lacks(
+    tmp_path, first_versions
+):
+    table = tmp_path / "table"
+    hide_last_error_log_entries(table, first_versions)
+
+    delete_inputs(table, ["x"])
+    vacuum_table(table, retention_hours=0)
+
+    assert "x" not in list_stored_ids(table / "_errors")

@@ -88,6 +88,12 @@ class ErrorTable:
             return chain.base_error_record_id
         return self.log.state.transactions.get(_MISSED_RECORD_TRANSACTION, 0)
 
+    def is_behind(self, chain: RecordChain) -> bool:
+        """Return whether the log lacks a record of `chain`, and no writer has accepted the loss."""
+        if not self.record_id:  # The transaction has expired, or the log has no file.
+            return False
+        return max(self.record_id, chain.summary.missed_record_id) < chain.summary.error_record_id
+
     def summarize_ids(self) -> tuple[int, int]:
         """Return the number of entries, and the `compute_file_digest` of their input ids."""
         columns = self._load_id_columns().values()

@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from typing import Any, Literal, TypeVar
@@ -120,6 +120,10 @@ class RecordChain:
         self._put_once(self._build_path(self.last_object_id, "replay"), data)
         self.update_summary(stored_inputs_id=self.last_object_id)
 
+    def is_head_listed(self, paths: Collection[str]) -> bool:
+        """Return False if `paths` lists a restored backup, or a later chain has pruned this one."""
+        return self._build_path(self.head_id, "record") in paths
+
     def list_unused_inputs(self, paths: Iterable[str]) -> list[str]:
         """Return those of `paths` with stored inputs that no later record can name.
 
@@ -184,20 +188,25 @@ class RecordChain:
             yield from self._read_object(archive_id, "files", list[str])
         yield from self._get_file_paths()
 
-    def prune_objects(self, oldest: "RecordChain | None" = None) -> None:
+    def prune_objects(
+        self, oldest: "RecordChain | None" = None, before_attempt: Callable[[], None] = lambda: None
+    ) -> None:
         """Delete the objects that precede the head and that it does not refer to.
 
         What the chains from the ancestor `oldest` onward refer to stays as well. This is safe even
         after fencing: every later chain descends from this one, and the objects that it adds have
-        higher ids.
+        higher ids. `before_attempt` is that of `TableStore.delete`.
         """
         if self.has_staged_state:
             return  # The committed head still refers to the records that were archived.
         oldest = oldest or self
         head_path = self._build_path(oldest.head_id, "record")
-        paths = _list_paths(self._store) - self._list_used_paths() - oldest._list_used_paths()
+        if not oldest.is_head_listed(paths := _list_paths(self._store)):
+            return
+        paths -= self._list_used_paths() | oldest._list_used_paths()
         unused_paths = {path for path in paths if self._path_prefix < path < head_path}
-        self._store.delete(sorted(unused_paths.union(oldest.list_unused_inputs(paths))))
+        unused_paths.update(oldest.list_unused_inputs(paths))
+        self._store.delete(sorted(unused_paths), before_attempt)
 
     def list_missing_objects(self) -> list[str]:
         """Return the missing records of the chain, and the missing archives that no SSTable has."""

@@ -47,6 +47,7 @@ def write_checkpoint(store: TableStore, listing: LogListing) -> Mapping[str, str
         table = DeltaTable(directory)
         if entry_paths:
             table.create_checkpoint()
+            store.stat(entry_paths[-1])  # This fails if an older backup has been restored since.
             for name in (f"{table.version():020d}.checkpoint.parquet", "_last_checkpoint"):
                 path = f"{LOG_DIRECTORY}/{name}"
                 store.put(path, Path(directory, path).read_bytes())

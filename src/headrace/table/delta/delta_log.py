@@ -233,6 +233,27 @@ class DeltaLog:
         if self.list_files(version).checkpoint_version < version:
             raise self._build_rollback_error(version)
 
+    def check_not_restored(self) -> None:
+        """Raise `TableError` unless the store has the last entry of `state`, or its checkpoint.
+
+        A nonce tells that entry from one that was committed with the same version after a restore.
+        """
+        version, transactions = self.state.version, self.state.transactions
+        if version < 0:
+            return
+        with suppress(ObjectNotFoundError):
+            actions = _ACTION_DECODER.decode_lines(self._store.read(self._build_path(version)))
+            values = {action.txn.app_id: action.txn.version for action in actions if action.txn}
+            # A checkpoint omits expired transactions.
+            if all(transactions.get(name, value) == value for name, value in values.items()):
+                return
+        if self.list_files(version).checkpoint_version < version:
+            raise TableError(
+                f"version {version} of the log of {self.display_uri} has disappeared: the table "
+                "was restored or replaced, or the store lost an acknowledged write. Check it with "
+                "`headrace verify`, then run the command again."
+            )
+
     def _build_rollback_error(self, version: int) -> TableError:
         return TableError(
             f"version {version} of the log of {self.display_uri} has disappeared: "

@@ -23,12 +23,12 @@ def truncate_log(store: TableStore, log: DeltaLog, cutoff_s: float) -> None:
     """
     if log.prefix:
         store = TableStore(join_uri(store.uri, log.prefix).rstrip("/"), timeout_s=COMMAND_TIMEOUT_S)
-    _delete_entries(store, _iterate_deletion_versions(log), cutoff_s)
-    _delete_derived_files(store)
+    _delete_entries(store, log, cutoff_s)
+    _delete_derived_files(store, log)
 
 
-def _delete_entries(store: TableStore, deletion_versions: Iterator[int], cutoff_s: float) -> None:
-    for index, version in enumerate(deletion_versions):
+def _delete_entries(store: TableStore, log: DeltaLog, cutoff_s: float) -> None:
+    for index, version in enumerate(_iterate_deletion_versions(log)):
         if index == 0 and _needs_checkpoint(store, version):
             _write_checkpoint(store, version)
         listing = list_log(store, version)
@@ -39,12 +39,14 @@ def _delete_entries(store: TableStore, deletion_versions: Iterator[int], cutoff_
         with suppress(ObjectNotFoundError):  # Log cleanup has passed `version`.
             if all(store.stat(path).modified_s <= cutoff_s for path in listing.checkpoint_paths):
                 for path in listing.checkpoint_paths:
-                    store.put(path, store.read(path))  # Another program may not have synced it.
-                store.delete(expired_paths)
+                    data = store.read(path)
+                    log.check_not_restored()
+                    store.put(path, data)  # Another program may not have synced it.
+                store.delete(expired_paths, log.check_not_restored)
                 return
 
 
-def _delete_derived_files(store: TableStore) -> None:
+def _delete_derived_files(store: TableStore, log: DeltaLog) -> None:
     """Delete all that other programs have derived from versions that the log no longer has.
 
     A log compaction file or a checksum file is named after its first version. No reader uses one
@@ -53,7 +55,8 @@ def _delete_derived_files(store: TableStore) -> None:
     log_paths = DeltaLog(store).list_files(0).paths
     paths = (info.path for info in store.list_objects(LOG_DIRECTORY))
     first_prefix = min(log_paths, default="").partition(".")[0]
-    store.delete([path for path in paths if _VERSION_PATTERN.match(path) and path < first_prefix])
+    derived_paths = [path for path in paths if _VERSION_PATTERN.match(path) and path < first_prefix]
+    store.delete(derived_paths, log.check_not_restored)
 
 
 def _iterate_deletion_versions(log: DeltaLog) -> Iterator[int]:

@@ -178,9 +178,15 @@ class TableStore:
     def list_names(self, directory: str) -> list[str]:
         return self._retry(lambda: self.backend.list_names(directory))
 
-    def delete(self, paths: list[str]) -> None:
+    def delete(self, paths: list[str], before_attempt: Callable[[], None] = lambda: None) -> None:
+        """Delete `paths` in batches. `before_attempt` may raise before each batch and retry."""
+
+        def delete_once(batch: list[str]) -> None:
+            before_attempt()
+            self.backend.delete(batch)
+
         for start in range(0, len(paths), _PATHS_PER_DELETION):
-            self._retry(partial(self.backend.delete, paths[start : start + _PATHS_PER_DELETION]))
+            self._retry(partial(delete_once, paths[start : start + _PATHS_PER_DELETION]))
 
     def move(self, path: str, new_path: str) -> None:
         self._retry(lambda: self.backend.move(path, new_path))

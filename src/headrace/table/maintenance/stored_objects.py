@@ -81,11 +81,11 @@ def _erase_generations(
         paths = [path for path in paths if parse_generation(path) <= generation]
         uris += (f"{owner.root_uri}/{path}" for path in paths)
         if not dry_run:
-            root.delete(paths)
+            root.delete(paths, snapshot.check_not_restored)
     if last_generation > generation:  # A job has started since, or the table was restored.
         return uris + _erase_generations(table, cutoff_s, last_generation, dry_run)
     if is_complete and not dry_run:
-        table.delete(expired_paths)
+        table.delete(expired_paths, snapshot.check_not_restored)
     return uris
 
 

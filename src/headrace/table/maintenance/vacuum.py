@@ -177,18 +177,18 @@ class _VacuumPlan:
     def try_execute(self) -> bool:
         """Delete `expired_paths`, or return False if the plan must be made again."""
         store, state = self._snapshot.store, self._snapshot.log.state
+        self._snapshot.check_not_restored()
         if self._merge_cutoff_s > state.transactions.get(VACUUM_CUTOFF_TRANSACTION, 0):
             log = DeltaLog(store, nonce_transaction=_NONCE_TRANSACTION)
             log.set_state(state)
-            log.check_not_rolled_back()
             action = build_transaction_action(VACUUM_CUTOFF_TRANSACTION, self._merge_cutoff_s)
             if not log.try_append("VACUUM", [action]):
                 return False
         if self._last_use_times_ms is not None:
             store.put(LAST_USE_PATH, msgspec.json.encode(self._last_use_times_ms))
-        store.delete(self.expired_paths)
-        if self._snapshot.has_committed_head:
-            self._snapshot.chain.prune_objects()  # Earlier records have deleted error entries.
+        store.delete(self.expired_paths, self._snapshot.check_not_restored)
+        if self._snapshot.has_committed_head:  # Earlier records have deleted error entries.
+            self._snapshot.chain.prune_objects(before_attempt=self._snapshot.check_not_restored)
         return True
 
     def _select_files(
@@ -266,7 +266,10 @@ class _VacuumPlan:
             return set(), 0
         if log is not snapshot.log:
             # The error table is written once more after the final commit.
-            return set(), chain.summary.final_epoch - 1
+            open_epoch = chain.summary.final_epoch
+            if snapshot.error_table.is_behind(chain):  # Entries that `log` lacks may add files.
+                open_epoch = min(open_epoch, get_record_epoch(snapshot.error_table.record_id))
+            return set(), open_epoch - 1
         file_rows = search_index(snapshot.store, chain, SortedIndex.read_file_rows, None, set())
         is_indexed = np.isin(hash_paths(paths), file_rows["key"].to_numpy())
         # The index of format version 1 names no file.

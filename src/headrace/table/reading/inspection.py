@@ -63,6 +63,11 @@ class TableSnapshot:
         """The counts over all jobs and manifests."""
         return self.chain.summary.table_totals
 
+    def check_not_restored(self) -> None:
+        """Raise `TableError` if either table in the store does not descend from this snapshot."""
+        self.log.check_not_restored()
+        self.error_table.log.check_not_restored()
+
     def list_unapplied_deletions(self) -> list[str]:
         """Return the deleted inputs that still have an outcome, in a copy with an older log."""
         input_ids = set(self._list_later_deletions())

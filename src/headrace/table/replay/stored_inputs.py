@@ -180,8 +180,9 @@ def stage_input_removal(store: TableStore, chain: RecordChain, input_ids: Collec
 
 def delete_unused_inputs(store: TableStore, chain: RecordChain) -> None:
     """Delete the objects with stored inputs that the committed head of `chain` does not name."""
-    paths = (info.path for info in store.list_objects(PROGRESS_DIRECTORY))
-    store.delete(chain.list_unused_inputs(paths))
+    paths = [info.path for info in store.list_objects(PROGRESS_DIRECTORY)]
+    if chain.is_head_listed(paths):
+        store.delete(chain.list_unused_inputs(paths))
 
 
 class _DataUnpickler(pickle.Unpickler):
