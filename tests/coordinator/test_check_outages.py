@@ -234,3 +234,15 @@ def test_worker_without_rows_for_inputs_that_the_manifest_lacks(row_positions, h
 
     is_refused = "x" in cluster.list_excluded_ids()
     assert (is_refused, cluster.is_admitted("x")) == (bool(row_positions), not row_positions)
+
+
+@pytest.mark.xfail(strict=True, reason="its error may be an outage", raises=AssertionError)
+def test_empty_outputs_of_a_worker_whose_sample_is_gone_are_committed_within_a_minute():
+    cluster = start_job_with_failing_checks(OUTAGE, "b", has_other_worker=False)
+    committed = cluster.table.outputs.copy()
+    cluster.compute_row = lambda _, position: OUTAGE if position in committed else None
+
+    positions = cluster.finish_input("b", row=None).bundle.positions
+    cluster.run_workers(60)
+
+    assert positions <= cluster.table.outputs

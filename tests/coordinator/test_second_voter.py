@@ -1,8 +1,10 @@
 """Until a table has rows, no outcome is committed while a second voter has not been asked."""
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.coordinator.replay.election import rank_worker
 from headrace.coordinator.replay.job_replay import ROW_TIMEOUT_S
 from headrace.coordinator.scheduling.scheduler import MAX_LEASE_COUNT
 from headrace.protocol.messages import control
@@ -16,7 +18,7 @@ def start_job_beside_another(input_count=100):
     cluster = Cluster(input_count).start_first_job("x")
     cluster.submit_job("other", table_uri="/other")
     cluster.connect_worker("a")
-    cluster.run_workers(3)
+    cluster.advance_time(4 * ROW_TIMEOUT_S, 0.5)  # Empty outputs are then collected for longest.
     return cluster
 
 
@@ -41,6 +43,7 @@ def test_empty_outputs_of_a_differing_holder_are_rejected(worker_ids):
 def test_share_moves_rarely_for_the_empty_outputs_of_equal_workers(worker_ids):
     cluster = start_job(worker_ids, 1)
     cluster.compute_row = lambda *_: None
+    cluster.advance_time(4 * ROW_TIMEOUT_S, 0.5)
 
     for _ in range(10):
         cluster.finish_input(worker_ids[0], row=None)
@@ -140,3 +143,52 @@ def test_job_that_only_keeps_its_voters_blocks_no_other_loan():
     cluster.run_workers(3)
 
     assert [key for key in "xab" if cluster.take_messages(key, control.LeaveRun)] == ["b"]
+
+
+def test_empty_outputs_are_committed_although_holders_live_for_only_a_minute():
+    cluster = start_job("ab", 1)
+    cluster.compute_row = lambda *_: None
+
+    for index in range(4):
+        committed_count = len(cluster.table.outputs)
+        for _ in range(12):
+            cluster.finish_input(cluster.worker_ids[0], row=None)
+            cluster.run_workers(5)
+        assert len(cluster.table.outputs) > committed_count
+        cluster.disconnect_worker(cluster.worker_ids[0])
+        cluster.connect_worker(str(index))
+
+
+def test_worker_that_has_lost_its_share_after_failures_breaks_a_tie():
+    cluster = start_job("xab", 1)
+    cluster.machine._open_jobs[RUN_ID].run._limits.avoid_worker("b", 2, cluster.time_s + 1000)
+
+    cluster.finish_inputs("x")
+    cluster.run_workers(120)
+
+    assert (cluster.get_status().state, len(cluster.table.outputs)) == ("running", 0)
+    assert "b" in cluster.holder_ids
+
+
+def test_held_inputs_of_a_watching_job_take_no_worker_from_another_job():
+    cluster = start_job_beside_another(input_count=3)
+    run = cluster.machine._open_jobs[RUN_ID].run
+    run._spec = replace(run._spec, watch_s=1.0)
+
+    cluster.report_empty_bundle("x", 2)
+
+    assert run.count_pending_work() == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a single share has two voters", raises=AssertionError)
+def test_two_differing_workers_of_five_confirm_no_empty_output():
+    worker_ids = sorted("abcde", key=rank_worker)
+    cluster = start_job(worker_ids, 1)
+    cluster.compute_row = lambda request, _: (
+        None if request.options.hosts[2].worker_id in worker_ids[:2] else STORED_ROW
+    )
+
+    cluster.finish_input(worker_ids[0], row=None)
+    cluster.run_workers(ROW_TIMEOUT_S + 60)
+
+    assert not cluster.table.outputs

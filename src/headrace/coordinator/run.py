@@ -472,6 +472,11 @@ class Run:
         count = len(self.leases.outstanding) + self.rewrites.pending_count
         if self._watch.is_idle:
             return count  # Its replay can wait for an unused worker, or for the first input.
+        if self._spec.watch_s and (
+            len(self._membership.workers) < 2 or self.count_missing_voters()
+        ):
+            # Held inputs await a loan. As a demand, they would bypass the lender's interval.
+            count = max(count - len(self.tables.list_held_positions()), min(count, 1))
         return count + self.tables.replay_count
 
     def may_yield_workers(self, time_s: float) -> bool:

@@ -30,7 +30,7 @@ class TableSet:
             for index, snapshot in enumerate(snapshots)
         ]
         services.outbox.lease_sources[snapshots[0].run_id] = self
-        services.scheduler.exclude_from_copies(self._list_held_positions)
+        services.scheduler.exclude_from_copies(self.list_held_positions)
 
     def __getitem__(self, table_index: int) -> TableRun:
         return self._tables[table_index]
@@ -105,5 +105,5 @@ class TableSet:
         notices = (t.name_table(t.replay.notice or t.checks.notice) for t in self._tables)
         return "; ".join(filter(None, notices))
 
-    def _list_held_positions(self) -> BitMap:
+    def list_held_positions(self) -> BitMap:
         return BitMap().union(*(t.checks.probation.list_held_positions() for t in self._tables))

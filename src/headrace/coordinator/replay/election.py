@@ -116,6 +116,10 @@ class Election:
         self._repetition_count = self._round_index = 0
         self._progress_s = context.time_s
 
+    @property
+    def has_differences(self) -> bool:
+        return self._repetition_count > 0
+
     def advance(self, get_working_time: Callable[[], float]) -> ElectionResult | None:
         """`get_working_time` returns when the stages were last known to work."""
         time_s, self.tie = self._context.time_s, None
@@ -195,10 +199,13 @@ class Election:
             key: self._voters.get(key) or _Voter(self._other_ballots.pop(key, None))
             for key in worker_ids
         }
+        for key, voter in self._voters.items():
+            if voter.ballot and not self._is_own_route(key, voter.ballot.route):
+                self._voters[key] = _Voter()  # It has become a voter of a further stage.
 
     def _rank_voter(self, worker_id: str) -> tuple[int, int, str]:
         missing_count = sum(not self._has_share((index, worker_id)) for index in self._limits)
-        return missing_count, *_rank_worker(worker_id)
+        return missing_count, *rank_worker(worker_id)
 
     def _has_share(self, share: _Share) -> bool:
         return self._context.hosts.has_share(share[1], share[0])
@@ -244,8 +251,11 @@ class Election:
     def _plan_route(self, worker_id: str, voter: _Voter) -> Route | None:
         variant = voter.retry_count + voter.copy_count + self._round_index
         route = self._context.routes.plan_route(worker_id, variant, may_use_candidates=True)
-        indexes = [index for index, ids in self._voter_ids.items() if worker_id in ids]
-        return route if route and all(route[index] == worker_id for index in indexes) else None
+        return route if route and self._is_own_route(worker_id, route) else None
+
+    def _is_own_route(self, worker_id: str, route: Route) -> bool:
+        """Return whether the worker runs each stage of which it is a voter."""
+        return all(route[i] == worker_id for i, ids in self._voter_ids.items() if worker_id in ids)
 
     def _advance_copies(self, worker_id: str, voter: _Voter, ballot: Ballot) -> Ballot:
         """Return the first copy of `ballot` that has outputs, or else `ballot`."""
@@ -402,7 +412,7 @@ class Election:
         return "different fields vary on them"
 
 
-def _rank_worker(worker_id: str) -> tuple[int, str]:
+def rank_worker(worker_id: str) -> tuple[int, str]:
     """A hash selects the voters, because neighbors share faults."""
     return zlib.crc32(worker_id.encode()), worker_id
 

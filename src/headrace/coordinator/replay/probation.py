@@ -105,10 +105,11 @@ class Probation:
         self._empty_checks: dict[str, EmptyOutputCheck] = {}
         self._timeout_s = ROW_TIMEOUT_S
         self._has_parts = any(self._membership.stages[i].is_splittable for i in self._indexes)
-        self._has_held_bundle = False
+        self._has_held_bundle = self._has_had_differences = False
         self._tie_start_s = math.inf
         # The empty outputs that were held by then are confirmed, even if that takes a move.
         self._confirmation_s = -math.inf
+        self._collection_start_s = context.time_s
         # When the job last lacked a voter that it has asked another job for.
         self._loan_s = -math.inf
         self._last_rows_s = self._result_s = -math.inf
@@ -297,6 +298,9 @@ class Probation:
         result = election.advance(self._get_working_time)
         if result is None:
             self._limits.voter_shares[self._context.table_index] = election.needed_shares
+        if election.has_differences and not self._has_had_differences:
+            self._has_had_differences = True  # Workers that have failed in an outage vote too.
+            self._limits.clear_avoided_workers(self._indexes)
         self._handle_tie(election.tie)
         if result is None or not self._voters.has_quorum(result.routes):
             if election.sample.files:  # The input of a part may yet prove fatal.
@@ -342,6 +346,8 @@ class Probation:
                 continue
             del self._held[key]
             self._empty_checks.pop(str(key), None)
+            if decision == "reject":
+                self._collection_start_s = self._context.time_s
             (self._released if decision == "release" else self._rejected).append(item)
             if decision == "release" and _has_rows(report) and self.is_undecided:
                 for probation_id in sorted(report.producer_ids - self._matched_ids):
@@ -391,13 +397,17 @@ class Probation:
         return bool(indexes)
 
     def _is_confirmation_due(self, item: HeldReport) -> bool:
-        """Empty outputs are collected while their workers continue, since a move stops those."""
+        """Empty outputs are collected while their workers continue, since a move stops those.
+
+        The interval grows with the time without a loss, so workers outlive it also under churn.
+        """
         if item.start_s > self._confirmation_s:
             context = self._context
+            interval_s = min((item.start_s - self._collection_start_s) / 4, ROW_TIMEOUT_S)
             producers = filter(None, map(self._producers.get, item.report.producer_ids))
             ids = [producer.spec.worker_id for producer in producers]
             if (
-                context.time_s >= item.start_s + ROW_TIMEOUT_S
+                context.time_s >= item.start_s + interval_s
                 or any(key in self._membership.draining for key in ids)
                 or all(key in context.heartbeats and context.heartbeats[key].is_idle for key in ids)
                 or self._membership.scan_workers((self, "full"), self._is_full)

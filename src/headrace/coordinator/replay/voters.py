@@ -8,7 +8,7 @@ from functools import partial
 from itertools import chain, filterfalse, islice, product
 
 from headrace.coordinator.history import EventHistory
-from headrace.coordinator.replay.election import MAX_VOTER_COUNT
+from headrace.coordinator.replay.election import MAX_VOTER_COUNT, rank_worker
 from headrace.coordinator.replay.routes import Route
 from headrace.coordinator.replay.runner import TrialContext
 from headrace.coordinator.scheduling.concurrency import CallLimits
@@ -165,7 +165,7 @@ class Voters:
     def list_empty_output_voters(self, index: int) -> Iterable[str]:
         """A single share alternates between two workers, because each move may load a model."""
         if self._has_single_holder(index):
-            return heapq.nsmallest(2, set(self.list_eligible_ids(index)))
+            return heapq.nsmallest(2, set(self.list_eligible_ids(index)), rank_worker)
         return self.list_holder_ids(index)
 
     def list_confirming_ids(self, index: int) -> list[str]:

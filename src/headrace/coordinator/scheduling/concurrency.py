@@ -93,6 +93,10 @@ class CallLimits:
             expiry_s = self._avoided.get((index, worker_id), 0.0)
             self.avoid_worker(worker_id, index, max(expiry_s, time_s + _STALL_AVOIDANCE_S))
 
+    def clear_avoided_workers(self, stage_indexes: list[int]) -> None:
+        items = self._avoided.items()
+        self._avoided = {key: end_s for key, end_s in items if key[0] not in stage_indexes}
+
     def get_avoided_ids(self, stage_index: int) -> set[str]:
         return {worker_id for index, worker_id in self._avoided if index == stage_index}
 
