@@ -158,7 +158,7 @@ def hold_first_bundles():
     for worker_id in worker_ids:
         cluster.finish_input(worker_id)
     cluster.run_workers(STEP_S)
-    cluster.hanging_ids -= set(heapq.nsmallest(7, worker_ids, election._rank_worker))
+    cluster.hanging_ids -= set(heapq.nsmallest(7, worker_ids, election.rank_worker))
     cluster.run_workers(5)
     cluster.paused_types, cluster.hanging_ids = {CompareOutputs}, set()
     cluster.run_workers(5)
