@@ -37,7 +37,7 @@ A job whose lender had not committed since its last loan waited 120 s, and then 
 
 - A job now commits nothing while the cluster has a second voter that it has not asked. The 120 s only count once it has excluded a worker, or it would try every worker of the cluster in turn.
 - The timeout has moved to the lender, where it decides no row. A lender without a commit lends again after 120 s, and after twice as long each further time, so one of its inputs fits eventually. One that lacks a voter itself always lends.
-- Empty outputs need a second voter too. They are collected first, because the table's first row releases them without running them again. They are confirmed after 120 s, at 8,192 inputs, or when their workers idle or drain.
+- Empty outputs need a second voter too. They are collected first, because the table's first row releases them without running them again. They are confirmed after a quarter of the time since the last loss, or 120 s at most, at 8,192 inputs, or when their workers idle or drain.
   A single share alternates between two workers, and the stage's executors stay loaded.
 
 **Measured** on real processes, one run each unless stated:
@@ -50,10 +50,16 @@ A job whose lender had not committed since its last loan waited 120 s, and then 
 | `max_concurrency=1`, three equal workers, no row at all; eight runs | 2.7 to 3.1 calls for each row. It was about 2.5 |
 | Two jobs of 24 s without any row, on two workers | 60 and 87 s |
 
-An independent test of this change found two regressions, which are fixed:
+An independent test of this change found five more bugs, which are fixed:
 
 - Only one job borrowed at a time, so one that had lost its workers blocked all later loans, and no timeout ended that. Each job now borrows among the workers that no earlier job needs.
 - A job with a table without rows kept a borrowed worker until its end, also against a higher priority. It now keeps one only for the reports that have awaited it, and none if other jobs are due all its workers. The urgent job took 11 s instead of over 200.
+- With a fixed interval of 120 s and a kill every minute, no empty output became due. The interval now starts at zero after each loss.
+- The held inputs of a watching job counted as its demand, so its priority took both workers of a batch job again and again. They no longer count while it has or awaits a loan.
+- A worker that had failed in an outage got no share for 4 minutes, so the other two tied. It now votes as soon as ballots differ.
+
+**Open.** Empty outputs under a single share have two voters, so two differing workers can confirm each other. Hashes select them, so that they rarely share a host.
+A majority of 7 would run each input three more times instead of once, in a stage that makes one call at a time.
 
 **Cost.** Until its first row, a job with one worker borrows another again and again, which may leave the lender without any for minutes. On two workers, small first jobs beside a job with inputs of 30 s took 14 to 77 s instead of 4 s, and that job committed 17 of 40 inputs in 207 s instead of all.
 
