@@ -160,6 +160,8 @@ class SetPartScope(_Message):
     # No part is stored while the writer gets the rows of split inputs faster.
     max_bytes_per_s: float = math.inf
     table_index: int = 0
+    # A stage of the table may remember rows, so the parts of concurrent attempts conflict.
+    may_remember_rows: bool = False
 
 
 class CloseBundle(_Message):

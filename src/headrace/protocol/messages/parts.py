@@ -64,6 +64,8 @@ class RejectedParts(Struct, frozen=True, tag=True, array_like=True):
     parts: tuple[PartId, ...] = ()
     # Only this writer cannot read them, so they remain for other attempts.
     may_be_intact: bool = False
+    # They conflict with the other parts, which the next attempt can use.
+    is_conflict: bool = False
 
 
 def encode_sidecar(identifier: str, version: str) -> Sidecars:

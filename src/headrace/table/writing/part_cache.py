@@ -42,6 +42,7 @@ from headrace.table.writing.part_files import (
     write_part_file,
 )
 from headrace.table.writing.part_names import build_part_path, compute_input_key
+from headrace.table.writing.part_origins import PartOrigin, find_conflicting_parts, merge_ranges
 from headrace.table.writing.part_sidecars import AttemptSidecars, find_outdated_parts
 from headrace.table.writing.reassembly import Assembly, Reassembler
 from headrace.table.writing.uploader import Uploader
@@ -77,6 +78,7 @@ class _SplitAttempt:
     attempt: Attempt
     start_s: float
     next_store_s: float
+    attempt_key: str = field(default_factory=lambda: uuid.uuid4().hex)
     # The markers of the parts that are not stored, by their paths.
     markers: dict[SegmentPath, PartMarker] = field(default_factory=dict)
     # The length of the longest of those paths so far.
@@ -176,6 +178,8 @@ class PartCache:
             if (assembly := self._reassembler.get_assembly(attempt_id)) is None:
                 self.discard_attempt(attempt_id)
             elif is_loaded and (result := self._find_unusable_parts(state)):
+                if result.is_conflict and not all(upload.done() for upload in state.uploads):
+                    continue  # A retry that does not skip these parts would conflict with them.
                 self.discard_attempt(attempt_id)
                 self._reassembler.drop_attempt(attempt_id)
                 self._events.put_event(PartsRejected(attempt_id, result))
@@ -213,9 +217,10 @@ class PartCache:
         return bool(state.markers) and state.examined_counts != _count_progress(state, assembly)
 
     def _find_unusable_parts(self, state: _SplitAttempt) -> RejectedParts | None:
-        """Return the parts that are unreadable, or rest on other files than this attempt.
+        """Return the parts that are unreadable, rest on other files than this attempt, or conflict.
 
         A new coordinator accepts files only as stages read them, so that waits for `is_whole`.
+        So do conflicts, which are resolved at once when all parts are known.
         """
         errors = {item.part: e for item in state.downloads if (e := item.result.exception())}
         lost_error_types = (ObjectNotFoundError, DamagedPartError)
@@ -236,7 +241,10 @@ class PartCache:
                 for item in file.observations
             )
         )
-        return RejectedParts(parts) if parts else None
+        if parts or not self.scope.may_remember_rows:
+            return RejectedParts(parts) if parts else None
+        parts = tuple(sorted(find_conflicting_parts({key: f.origin for key, f in files.items()})))
+        return RejectedParts(parts, is_conflict=True) if parts else None
 
     def _exceeds_byte_rate(self, state: _SplitAttempt, assembly: Assembly) -> bool:
         """`assembly` is that of `state`, which the reassembler lacks once it is whole."""
@@ -271,9 +279,11 @@ class PartCache:
         chunks = assembly.read_chunks(start_path, marker_paths[-1])
         log = self._sidecars[state.attempt.attempt_id]
         sidecars = log.select_range()
+        skipped_ranges = merge_ranges((item.part.start, item.part.stop) for item in state.downloads)
+        origin = PartOrigin(state.attempt_key, skipped_ranges)
         try:
             footer_bytes = write_part_file(
-                file_path, path, chunks, self.scope.observations, sidecars
+                file_path, path, chunks, self.scope.observations, sidecars, origin
             )
             self._reserve_space(file_path, file_path.stat().st_size)
         except (ColumnTypeError, OSError) as error:
@@ -286,6 +296,8 @@ class PartCache:
             self._upload_part, part, path, file_path, footer_bytes, on_stored
         )
         upload.add_done_callback(partial(self._delete_file, file_path))
+        if self.scope.may_remember_rows:
+            upload.add_done_callback(lambda _: self._events.wake_consumer())
         self._uploads.add(upload)
         state.uploads = [*(other for other in state.uploads if not other.done()), upload]
 

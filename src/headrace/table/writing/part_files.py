@@ -20,6 +20,7 @@ from headrace.table.schema.table_schema import Schema, decode_schema, encode_sch
 from headrace.table.writing.chunks import Chunk, ParsedChunk
 from headrace.table.writing.conversion import build_arrow_type
 from headrace.table.writing.data_file import translate_disk_errors
+from headrace.table.writing.part_origins import PartOrigin
 from headrace.table.writing.part_sidecars import SidecarRange
 from headrace.table.writing.retyping import convert_array
 from headrace.units import KIB
@@ -47,6 +48,7 @@ class _Footer(msgspec.Struct):
     observations: list[Observation]
     chunks: list[_ChunkEntry]
     sidecars: SidecarRange
+    origin: PartOrigin | None = None
 
 
 class _Stream(NamedTuple):
@@ -97,6 +99,7 @@ class PartFile(NamedTuple):
     # The files and libraries from which its rows may have been computed.
     observations: list[Observation]
     sidecars: SidecarRange
+    origin: PartOrigin | None
 
 
 def write_part_file(
@@ -105,6 +108,7 @@ def write_part_file(
     chunks: Iterable[Chunk],
     observations: list[Observation],
     sidecars: SidecarRange,
+    origin: PartOrigin,
 ) -> int:
     """Write all but the trailer, and return the footer's size. Raises ColumnTypeError, OSError."""
     entries = []
@@ -120,7 +124,7 @@ def write_part_file(
                 _ChunkEntry(offset, stream_bytes, chunk.row_count, chunk.size_bytes, schema)
             )
             del chunk, parsed, batch  # Free these rows before the next ones are read.
-        data = msgspec.msgpack.encode(_Footer(name, observations, entries, sidecars))
+        data = msgspec.msgpack.encode(_Footer(name, observations, entries, sidecars, origin))
         footer = zlib.compress(data, 1)
         sink.write(footer)
     return len(footer)
@@ -159,7 +163,7 @@ def read_part_file(file_path: Path, name: str) -> PartFile:
         )
         for entry in footer.chunks
     ]
-    return PartFile(chunks, footer.observations, footer.sidecars)
+    return PartFile(chunks, footer.observations, footer.sidecars, footer.origin)
 
 
 _decode_schema = lru_cache(maxsize=16)(decode_schema)

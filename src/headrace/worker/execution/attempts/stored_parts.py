@@ -1,9 +1,11 @@
 """Relays stored parts between the local writer, the attempts and the coordinator."""
 
 import math
+from itertools import dropwhile
 
 from headrace.protocol.messages.control import ReportParts
 from headrace.protocol.messages.executor import SetPartScope
+from headrace.protocol.messages.job import StageSpec
 from headrace.protocol.messages.observation import Observation, ObservationKey
 from headrace.protocol.messages.parts import PartId, RejectedParts
 from headrace.protocol.messages.peer import AttemptResult
@@ -17,6 +19,14 @@ from headrace.worker.execution.attempts.producers import ProducerLog
 # Storing takes about 4 ms of CPU time per MB, so this rate per core costs 1% of a job that loses no
 # worker. See journal/stored-parts.md.
 _MAX_BYTES_PER_CORE_S = 2.5e6
+
+
+def _has_remembering_stage(stages: list[StageSpec]) -> bool:
+    """Return whether a user's `filter` or `flat_map` gets the rows of several parts of an input."""
+    return any(
+        stage.kind in ("filter", "flat_map") and stage.observes_files and not stage.is_grouped
+        for stage in dropwhile(lambda stage: not stage.is_splittable, stages)
+    )
 
 
 class PartRelay:
@@ -58,7 +68,10 @@ class PartRelay:
             for table_index, may_store in enumerate(flags):
                 path = context.tree.get_path(table_index)
                 observations = [o for o in self._observations.values() if o.stage_index in path]
-                message = SetPartScope(observations, may_store, rate, table_index)
+                may_remember_rows = _has_remembering_stage([context.stages[i] for i in path])
+                message = SetPartScope(
+                    observations, may_store, rate, table_index, may_remember_rows
+                )
                 context.emit(SendToExecutor(executor_id, message))
 
     def record_part(self, part: PartId) -> None:
@@ -104,9 +117,9 @@ class PartRelay:
                 continue
             if not result.parts:
                 self._flow.unsplit_positions.add(attempt.position)
-            elif attempt.position in self._rejected_positions:
-                self._flow.uncached_positions.add(attempt.position)
-            else:
+            elif not result.is_conflict:  # An attempt without parts would conflict with all.
+                if attempt.position in self._rejected_positions:
+                    self._flow.uncached_positions.add(attempt.position)
                 self._rejected_positions.add(attempt.position)
             if result.may_be_intact:
                 continue
