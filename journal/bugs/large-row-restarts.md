@@ -1,15 +1,14 @@
-# A row that was too large for its writer restarted its input without an end
+# Transient errors restart an input with large rows
 
-**Found by** an independent test of the core, without a fault.
+**Found by** an independent test of earlier leads. It is open, and gives no wrong row.
 
-**How it showed.** A row of 200 MiB fitted the arena of a remote writer of 512 MiB, but its copy did not fit the heap. The input and its
-neighbors started again every second, and the job never ended. The last release gave the input an entry.
+**How it showed.** A `flat_map` without `split=` yielded 250 frames of 60 MiB on workers of 768 MiB, and the next `map` raised `ConnectionError` in 2% of its calls. After 150 s and 39 starts, the input had no commit.
+With frames of 30 MiB it took 27 s and 4 starts.
 
-**Cause.** An input is oversized only after it has run with the smallest windows. The worker forgot its window divisor when the last
-segment was dispatched to the writer, so each stall of the writer looked like the first.
+**Cause.** A stage may modify its row, so a call is repeated only from a copy. `RetryingFunction` takes none above `max_copy_bytes`, which is 1/16 of the budget. Each error then restarts the input, and an attempt passes with a probability of 0.6%.
 
-**Fix.** The limits of an input are kept until its attempt is done.
+**No fix was attempted.** A larger copy would take the memory that the stage needs. A retried attempt could write the copy to scratch instead, which costs one write of each large row and needs a share of `--scratch-limit`.
 
-**Cost.** Such an input starts three times before it moves to a larger writer or gets its entry.
+**Workaround.** Pass `split=`, so that a restart keeps the finished parts, or raise `--memory`.
 
-**Test.** `test_row_that_a_remote_writer_can_receive_but_not_copy_gets_an_entry` in `tests/faults/test_larger_worker.py`.
+**Test.** `test_transient_error_at_a_large_row_does_not_restart_its_input_again` in `tests/known_issues/test_ordered_restarts.py` is expected to fail.

@@ -1,8 +1,10 @@
 import socket
 import threading
 
+import numpy as np
 import pytest
 
+from headrace.units import MIB
 from tests.end_to_end.test_stage_state import build_rows, cluster, fail_once, run_job  # noqa: F401
 
 
@@ -65,3 +67,23 @@ def test_transient_error_at_a_row_that_cannot_be_pickled_restarts_no_input(
     run_job(rows.map(lambda row: {"key": row["key"]}))
 
     assert (tmp_path / "attempts").read_text() == "x"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row exceeds `max_copy_bytes`")
+def test_transient_error_at_a_large_row_does_not_restart_its_input_again(
+    run_job,  # noqa: F811
+    tmp_path,
+):
+    def add_frame(row):
+        return row | {"frame": np.zeros(70 * MIB, np.uint8)}  # Over 1/16 of the budget of 1 GiB.
+
+    def call_service(row):
+        fail_once(tmp_path / f"failed-{row['key']}")
+        return {"key": row["key"]}
+
+    run_job(
+        build_rows(tmp_path, row_count=2).map(add_frame).map(call_service, resources={"slot": 1})
+    )
+
+    assert (tmp_path / "attempts").read_text() in ("x", "xx")
