@@ -34,6 +34,7 @@ from headrace.media.validation.later_recordings import (
     has_equal_live_recordings,
     has_later_recording,
 )
+from headrace.media.validation.lost_recordings import RecordingTracker
 from headrace.media.validation.nut_gaps import NutGapTracker
 from headrace.media.validation.output_order import LeadingPictureTracker, OutputOrderTracker
 from headrace.media.validation.pictures import HEVC_RASL_TYPES, PictureTracker
@@ -97,6 +98,7 @@ class StreamDecoder:
         self._output_order = OutputOrderTracker(source.stream.cctx)
         self._leading_pictures = LeadingPictureTracker(source.stream.cctx)
         self._gaps = GapTracker(source)
+        self._recordings = RecordingTracker(source)
         self._nut_gaps = NutGapTracker() if source.format_name == "nut" else None
         self._clock = FrameClock(source, damage)
         self._follows_join = False
@@ -262,6 +264,7 @@ class StreamDecoder:
 
     def _count_packet(self, packet: "av.Packet[Any]") -> None:
         self._gaps.add_packet(packet)
+        self._recordings.add_packet(packet)
         self._packet_count += 1
         self._size_bytes += packet.size
         self._last_pts = packet.pts or 0
@@ -437,6 +440,8 @@ class StreamDecoder:
             return f"FFmpeg cannot continue its {stream.type} with the stream of a later recording"
         if has_earlier_recording(source):
             return f"FFmpeg cannot prepend the {stream.type} stream of an earlier recording"
+        if self._recordings.has_lost_recording():
+            return f"FFmpeg skips a joined recording that has a different {stream.type} stream"
         if source.format_name in ("mov", "avi") and source.has_declared_size:
             indexed_bytes = sum(entry.size for entry in stream.index_entries)
             if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":

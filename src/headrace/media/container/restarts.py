@@ -16,6 +16,8 @@ MAX_JITTER_S = 0.1
 MAX_GAP_S = 10.0
 _MAX_INTERLEAVING_S = 1.0
 MAX_LOOKAHEAD_PACKETS = 256
+# The demuxer and the parser each hold a packet of a stream until the next one starts.
+_MAX_DELAYED_PACKETS = 2
 # A restart up to this size may be jitter too, so later gaps reverse it.
 MAX_REVERSIBLE_STEP_S = 1.0
 
@@ -149,7 +151,8 @@ def _pair_with_offsets(
     queue = _PacketQueue(packets)
     for packet in queue.pop_packets():
         if packet.stream_index not in timelines:
-            timelines[packet.stream_index] = StreamTimeline(leader.restart_count, leader.offset_s)
+            recording = _find_recording(packet, leader, timelines, queue.peek_packets())
+            timelines[packet.stream_index] = StreamTimeline(*recording)
         timeline, tick_s = timelines[packet.stream_index], float(packet.time_base)
         if packet.dts is not None:
             if packet.pts is not None and packet.pts < packet.dts:
@@ -165,11 +168,17 @@ def _pair_with_offsets(
                 if timeline.may_be_jitter(declared_s):
                     offset_s = timeline.end_s - declared_s
                 elif is_first or abs(offset_s - leader.offset_s) > MAX_GAP_S:
-                    offset_s = _align_offset(offset_s, timelines, packet, queue.peek_packets())
+                    waiting = {
+                        index: item
+                        for index, item in timelines.items()
+                        if item.restart_count <= leader.restart_count or item is timeline
+                    }
+                    offset_s = _align_offset(offset_s, waiting, packet, queue.peek_packets())
                     timeline.restart_count, leader = leader.restart_count + 1, timeline
                 else:
-                    timeline.restart_count = leader.restart_count
-                    offset_s = max(leader.offset_s, timeline.end_s - declared_s)
+                    recording = _find_recording(packet, leader, timelines, queue.peek_packets())
+                    timeline.restart_count, offset_s = recording
+                    offset_s = max(offset_s, timeline.end_s - declared_s)
                 timeline.restart_clock(declared_s, offset_s)
             timeline.advance_clock(declared_s, (packet.duration or 0) * tick_s)
             file_end_s = max(file_end_s, timeline.end_s)
@@ -177,6 +186,49 @@ def _pair_with_offsets(
             # In MPEG-PS, only the first packet that starts in a PES packet has timestamps.
             timeline.end_s += (packet.duration or 0) * tick_s
         yield packet, round(timeline.offset_s / tick_s)
+
+
+def _find_recording(
+    first_packet: "av.Packet[Any]",
+    leader: StreamTimeline,
+    timelines: dict[int, StreamTimeline],
+    packets: Iterator["av.Packet[Any]"],
+) -> tuple[int, float]:
+    """Return the restart count and the offset for a stream's first packet in a recording.
+
+    They are those of `leader`, unless the packet has overtaken the next restart of another stream.
+    """
+    first_s = math.inf
+    if first_packet.dts is not None:
+        first_s = float(first_packet.dts * first_packet.time_base)
+    pending = {
+        index: copy.copy(timeline)
+        for index, timeline in timelines.items()
+        if timeline.restart_count == leader.restart_count
+        and first_s + leader.offset_s < timeline.start_s - MAX_JITTER_S
+    }
+    packet_counts: collections.Counter[int] = collections.Counter()
+    for packet in itertools.islice(packets, MAX_LOOKAHEAD_PACKETS if pending else 0):
+        if not (timeline := pending.get(packet.stream_index)):
+            continue
+        packet_counts[packet.stream_index] += 1
+        if packet.dts is not None:
+            declared_s = float(min(packet.dts, packet.pts or packet.dts) * packet.time_base)
+            if timeline.is_step_back(declared_s) and not timeline.may_be_jitter(declared_s):
+                lag_s = timeline.start_s - timeline.offset_s - first_s
+                # Otherwise it may be the only audio of a short recording, which is stored last.
+                is_later = lag_s > _MAX_INTERLEAVING_S or (
+                    packet.pos is not None and packet.pos < (first_packet.pos or 0)
+                )
+                if is_later and abs(declared_s - first_s) < lag_s:
+                    return leader.restart_count + 1, timeline.end_s - declared_s
+                break
+            timeline.advance_clock(declared_s, float((packet.duration or 0) * packet.time_base))
+        else:
+            timeline.end_s += float((packet.duration or 0) * packet.time_base)
+        if packet_counts[packet.stream_index] > _MAX_DELAYED_PACKETS:
+            break
+    return leader.restart_count, leader.offset_s
 
 
 def _align_offset(

@@ -234,6 +234,12 @@ def _has_delayed_flags(container: InputContainer) -> bool:
     )
 
 
+def has_changed_stream_type(container: InputContainer) -> bool:
+    """Return whether a later program table has moved a PID between video and audio."""
+    streams: list[Any] = list(container.streams)
+    return any(stream.cctx and stream.cctx.type != stream.type for stream in streams)
+
+
 def get_container_ratio(stream: Any) -> Any:
     """Return the container's sample aspect ratio, if it overrides that of the unused decoder."""
     # FFmpeg gives the stream the codec's ratio if the container has none.

@@ -14,7 +14,7 @@ from av.container import InputContainer
 from headrace.media.container.cuts import MAX_REORDER_DEPTH
 from headrace.media.container.misplaced_timestamps import repair_timestamps
 from headrace.media.container.restarts import MAX_GAP_S, MAX_JITTER_S
-from headrace.media.container.streams import OpenStream
+from headrace.media.container.streams import OpenStream, has_changed_stream_type
 from headrace.media.validation.later_recordings import (
     has_earlier_recording,
     has_later_recording,
@@ -68,6 +68,7 @@ def measure_mpeg_duration(source: OpenStream, estimate_s: float) -> float | None
     last_offset = main_spans[-1].offset if main_spans else None
     if (
         _has_clock_restart(source, streams, last_offset)
+        or has_changed_stream_type(container)
         or (source.format_name == "mpeg" and _repeats_timestamp(main_spans))
         or _has_other_recording(source, last_offset, tail_offset)
     ):
@@ -134,6 +135,11 @@ def _has_clock_restart(source: OpenStream, streams: list[Any], last_offset: int 
             samples.append(middle)
             is_early = middle.time_s - start.time_s > end.time_s - middle.time_s
             start, end = (start, middle) if is_early else (middle, end)
+    # Only times of one stream are comparable, and a join can change which stream is read first.
+    for start, end in pairs:
+        if start.stream_index != end.stream_index and end.time_s < start.time_s - MAX_JITTER_S:
+            for stream, offset in itertools.product(streams, (start.offset, end.offset)):
+                samples += filter(None, [_read_sample(container, [stream], offset)])
     latest_s: dict[int, float] = {}
     for _, stream_index, time_s in sorted(samples):
         if time_s < latest_s.get(stream_index, time_s) - MAX_JITTER_S:

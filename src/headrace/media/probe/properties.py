@@ -16,6 +16,7 @@ from headrace.errors import MediaError
 from headrace.media.container.files import preserve_offset
 from headrace.media.container.streams import (
     OpenStream,
+    has_changed_stream_type,
     hide_excess,
     measure_excess,
     open_headers,
@@ -109,7 +110,10 @@ def _read_copied_header(file: BinaryIO) -> MediaProperties | None:
 def _describe_file(
     container: InputContainer, file: BinaryIO, find_rate: Callable[[Any], Any]
 ) -> MediaProperties:
-    properties = _correct_rate(_describe_container(container, file, find_rate), container, file)
+    properties = _describe_container(container, file, find_rate)
+    if has_changed_stream_type(container):
+        return properties._replace(duration_s=None)
+    properties = _correct_rate(properties, container, file)
     return properties._replace(duration_s=_correct_duration(properties.duration_s, container, file))
 
 

@@ -1,0 +1,40 @@
+"""Open bugs of joined MPEG recordings with different sets of streams."""
+
+import contextlib
+
+import pytest
+
+from headrace.errors import MediaError
+from tests.media.test_lost_recordings import DURATION_S, encode_tracks, list_audio_times
+from tests.support.media_files import build_noise, encode_video
+
+
+@pytest.mark.xfail(reason="FFmpeg probes only both ends", strict=True, raises=AssertionError)
+def test_audio_of_only_a_middle_recording_is_not_skipped():
+    silent = encode_tracks("mpegts", "mpeg2video")
+    intro = encode_video(build_noise(400), container_format="mpegts", codec="mpeg2video")
+    # Null packets move the audio beyond the probed bytes at both ends.
+    padding = (b"\x47\x1f\xff\x10" + bytes(184)) * 30_000
+    data = intro + padding + encode_tracks("mpegts", "mpeg2video", "mp2") + padding + silent
+
+    with contextlib.suppress(MediaError):
+        assert list_audio_times(data, if_missing="skip")
+
+
+@pytest.mark.xfail(reason="it looks like two sparse tracks", strict=True, raises=AssertionError)
+def test_program_stream_with_a_later_clock_and_another_audio_codec_is_not_lost():
+    data = encode_tracks("vob", "mpeg2video", "mp2")
+    data += encode_tracks("vob", "mpeg2video", "ac3", start_s=100)
+
+    with contextlib.suppress(MediaError):
+        assert len(list_audio_times(data)) >= 2 * DURATION_S
+
+
+@pytest.mark.xfail(reason="it looks like a track that ends", strict=True, raises=AssertionError)
+def test_recording_with_only_the_other_audio_track_is_not_lost():
+    data = encode_tracks("vob", "mpeg2video", "mp2", "ac3")
+
+    with contextlib.suppress(MediaError):
+        for codec in ("mp2", "ac3"):
+            joined_data = data + encode_tracks("vob", "mpeg2video", codec)
+            assert len(list_audio_times(joined_data)) >= 2 * DURATION_S
