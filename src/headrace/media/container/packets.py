@@ -39,6 +39,7 @@ from headrace.media.validation.nut_gaps import NutGapTracker
 from headrace.media.validation.output_order import LeadingPictureTracker, OutputOrderTracker
 from headrace.media.validation.pictures import HEVC_RASL_TYPES, PictureTracker
 from headrace.media.validation.sequences import SequenceTracker
+from headrace.media.validation.short_packets import SHORT_PACKET_FORMATS, find_short_packet
 from headrace.media.validation.skipped_packets import TAG_PREFIXES, GapTracker
 
 # These demuxers, parsers and decoders skip damaged data. Others also log errors for valid files.
@@ -230,6 +231,9 @@ class StreamDecoder:
         packets = self._start_demuxer()
         if tests_last_packet and self._source.format_name in UNFRAMED_FORMATS:
             packets = find_partial_packet(self._source, packets, self._record_partial_packet)
+        is_video_recording = self._is_video and not self._source.has_declared_size
+        if is_video_recording and self._source.format_name in SHORT_PACKET_FORMATS:
+            packets = find_short_packet(self._source, packets, self._record_partial_packet)
         gap_index, is_in_cut_unit = None, False
         while True:
             with av.logging.Capture() as log_records:
