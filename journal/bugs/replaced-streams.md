@@ -36,7 +36,7 @@ The first version let `_align_offset` wait for that stream's next restart, which
 
 ## Still open
 
-See `tests/known_issues/test_joined_recordings.py`.
+See `tests/known_issues/test_mpeg_recordings.py`.
 
 - A recording that has only another track of its neighbor. Its packets are those of one recording whose selected track ends or pauses, apart from the clock, which a single broadcast can restart too.
 - MPEG-PS with another stream id and a clock that continues or jumps ahead. One recording with a pause and two sparse tracks has the same packets. The first version counted a jump of over 10 s as a join, which would refuse such a file.

@@ -1,4 +1,4 @@
-"""A truncated AVI or NUT recording gives exactly its complete frames."""
+"""A truncated AVI, NUT or fragmented MP4 recording gives exactly its complete frames."""
 
 import io
 from types import SimpleNamespace
@@ -39,3 +39,14 @@ def test_truncated_recording_gives_only_its_complete_frames(container_format, co
     assert list_frames(data[: offset + size_bytes], **options) == frames[:8]
     for kept_bytes in (size_bytes * 3 // 4, size_bytes - 1):
         assert list_frames(data[: offset + kept_bytes], **options) == frames[:7]
+
+
+@pytest.mark.parametrize("options", [{}, {"fps": 25}], ids=repr)
+def test_truncated_mpeg2_in_fragmented_mp4_gives_its_complete_frames(options):
+    container_options = {"movflags": "frag_keyframe+empty_moov"}
+    data = encode_video(build_noise(10), codec="mpeg2video", container_options=container_options)
+    offset, size_bytes = list_packet_ranges(data)[7]
+
+    frames = list_frames(data[: offset + size_bytes // 2], **options)
+
+    assert frames == list_frames(data, **options)[:7]

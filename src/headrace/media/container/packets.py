@@ -232,7 +232,11 @@ class StreamDecoder:
         if tests_last_packet and self._source.format_name in UNFRAMED_FORMATS:
             packets = find_partial_packet(self._source, packets, self._record_partial_packet)
         is_video_recording = self._is_video and not self._source.has_declared_size
-        if is_video_recording and self._source.format_name in SHORT_PACKET_FORMATS:
+        format_name = self._source.format_name
+        is_mpeg2_in_mp4 = format_name == "mov" and self._stream.cctx.name == "mpeg2video"
+        if is_video_recording and (
+            format_name in SHORT_PACKET_FORMATS or (is_mpeg2_in_mp4 and tests_last_packet)
+        ):
             packets = find_short_packet(self._source, packets, self._record_partial_packet)
         gap_index, is_in_cut_unit = None, False
         while True:

@@ -1,4 +1,4 @@
-"""The last packet of a truncated AVI or NUT recording, which several decoders accept."""
+"""The last packet of a truncated recording, in a format that declares packet lengths."""
 
 import io
 from collections.abc import Callable, Iterator
@@ -25,10 +25,10 @@ def find_short_packet(
         file_bytes = source.file.seek(0, io.SEEK_END)
     for packet in packets:
         is_at_end = packet.pos is not None and packet.pos + packet.size >= file_bytes
-        if source.format_name == "avi":
-            is_short = packet.is_corrupt
-        else:
+        if source.format_name == "nut":
             is_short = is_at_end and _grows_with_file(source, packet, file_bytes)
+        else:
+            is_short = packet.is_corrupt
         if is_short:
             on_partial(packet)
         yield packet

@@ -1,10 +1,11 @@
-"""Open bugs of joined MPEG recordings with different sets of streams."""
+"""Open bugs of MPEG recordings that are joined or truncated."""
 
 import contextlib
 
 import pytest
 
 from headrace.errors import MediaError
+from tests.media.test_last_packets import list_frames, list_packet_ranges
 from tests.media.test_lost_recordings import DURATION_S, encode_tracks, list_audio_times
 from tests.support.media_files import build_noise, encode_video
 
@@ -38,3 +39,12 @@ def test_recording_with_only_the_other_audio_track_is_not_lost():
         for codec in ("mp2", "ac3"):
             joined_data = data + encode_tracks("vob", "mpeg2video", codec)
             assert len(list_audio_times(joined_data)) >= 2 * DURATION_S
+
+
+@pytest.mark.xfail(reason="the previous frame is lost", strict=True, raises=MediaError)
+def test_truncated_mpeg1_in_fragmented_mp4_gives_its_complete_frames():
+    container_options = {"movflags": "frag_keyframe+empty_moov"}
+    data = encode_video(build_noise(10), codec="mpeg1video", container_options=container_options)
+    offset, size_bytes = list_packet_ranges(data)[7]
+
+    assert len(list_frames(data[: offset + size_bytes // 2])) == 7
