@@ -48,3 +48,11 @@ def test_truncated_mpeg1_in_fragmented_mp4_gives_its_complete_frames():
     offset, size_bytes = list_packet_ranges(data)[7]
 
     assert len(list_frames(data[: offset + size_bytes // 2])) == 7
+
+
+@pytest.mark.xfail(reason="it looks like late audio", strict=True, raises=AssertionError)
+def test_audio_after_a_very_short_silent_recording_starts_with_its_frames():
+    silent = encode_video(build_noise(10), container_format="vob", codec="mpeg2video")
+    data = silent + encode_tracks("vob", "mp2", "mpeg2video")
+
+    assert list_audio_times(data)[0] == pytest.approx(0.4, abs=0.1)
