@@ -21,6 +21,6 @@ The script then lost no key in 8 of 8 runs.
 **Cost.** After concurrent attempts, the parts of all but one are computed again, which takes another attempt. That also holds for a `flat_map` with `split=` that remembers nothing.
 Of the parts that an earlier release has stored for such an input, only one is used. Pipelines of decoders, `map` and `map_batches` use their parts as before.
 
-**Limit.** A user's stage is recognized by `StageSpec.observes_files`, so a saved job of a release without `volatile_files` is not checked.
+**Limit.** A user's stage is recognized by `StageSpec.observes_files`, so a saved job of a release without `volatile_files` is not checked. A [filter that several tables share](shared-filter-parts.md) can still lose rows.
 
 **Tests.** `tests/table/test_part_origins.py` and `tests/worker/test_part_conflicts.py`.
