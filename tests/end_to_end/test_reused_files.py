@@ -1,10 +1,13 @@
 """A stage that overwrites a file which a queued row names."""
 
+import json
 import subprocess
+import uuid
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from deltalake import DeltaTable
 
 import headrace as hr
 
@@ -159,3 +162,35 @@ def test_batch_stage_may_write_one_file_per_row(tmp_path):
     status = build_batch_pipeline(tmp_path, is_reused=False).run(memory="768MiB", cpus=1)
 
     assert (status.row_count, status.error_count) == (200, 0)
+
+
+@pytest.mark.parametrize("naming", ["smallest_id", "random"])
+def test_order_probe_leaves_the_file_of_a_batch_in_its_order(tmp_path, naming):
+    def save_batch(batch):
+        items = batch["item"].tolist()
+        path = tmp_path / (f"batch-{min(items)}" if naming == "smallest_id" else uuid.uuid4().hex)
+        path.write_text(json.dumps(items))
+        return {"path": [str(path)] * len(items), "offset": list(range(len(items))), "item": items}
+
+    rows = hr.from_items(range(200)).map_batches(save_batch, batch_size=20)
+    rows.write_delta(tmp_path / "table").run(memory="1GiB", cpus=2)
+
+    rows = DeltaTable(tmp_path / "table").to_pyarrow_dataset().to_table().to_pylist()
+    items = [json.loads(Path(row["path"]).read_text())[row["offset"]] for row in rows]
+    assert len(items) == 200
+    assert items == [row["item"] for row in rows]
+
+
+@pytest.mark.xfail(reason="no row names the file by its path", raises=AssertionError)
+def test_order_probe_leaves_a_file_that_rows_name_by_a_key(tmp_path):
+    def save_batch(batch):
+        items = batch["item"].tolist()
+        (tmp_path / f"batch-{min(items)}").write_text(json.dumps(items))
+        return {"key": [min(items)] * len(items), "offset": list(range(len(items))), "item": items}
+
+    rows = hr.from_items(range(200)).map_batches(save_batch, batch_size=20)
+    rows.write_delta(tmp_path / "table").run(memory="1GiB", cpus=2)
+
+    for row in DeltaTable(tmp_path / "table").to_pyarrow_dataset().to_table().to_pylist():
+        items = json.loads((tmp_path / f"batch-{row['key']}").read_text())
+        assert items[row["offset"]] == row["item"]

@@ -4,6 +4,7 @@ import os
 import queue
 import threading
 import time
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NoReturn
@@ -101,8 +102,7 @@ class BatchCaller:
         set_thread_count(call.thread_count)
         result: Columns | BaseException
         try:
-            repeat_call = partial(self._repeat_call, call)
-            result = self.order_probe.align_result(self._call_with_retries(call), repeat_call)
+            result = self._compute_result(call)
             if not self._stage.feeds_writer:
                 context.reused_files.record_batch(result, (s.segment for s in call.row_slices))
             call.is_borrowed = self.calls.empty() or not self._detach_result(result)
@@ -120,6 +120,21 @@ class BatchCaller:
         if call.is_borrowed:
             call.is_consumed.wait()
             context.status.set_idle()
+
+    def _compute_result(self, call: Call) -> Columns:
+        """A probe may overwrite a file that the result names, so the last call is then kept."""
+        is_probed = False
+
+        def repeat_call(indexes: np.ndarray) -> BatchResult:
+            nonlocal is_probed
+            is_probed = True
+            return self._repeat_call(call, indexes)
+
+        columns = self.order_probe.align_result(self._call_with_retries(call), repeat_call)
+        if is_probed and self._context.reused_files.list_path_columns(columns):
+            with suppress(Exception):  # The batch itself has succeeded, so no input is at fault.
+                return self.order_probe.align_columns(repeat_call(np.arange(call.row_count)))
+        return columns
 
     def _detach_result(self, result: Columns) -> bool:
         """Copy the columns that the stage can still reach, if that is cheap. Return if it was."""

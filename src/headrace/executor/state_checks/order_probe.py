@@ -79,7 +79,7 @@ class OrderProbe:
         if self._list_ambiguous_columns(result):
             result = result._replace(columns=_copy_columns(result.columns))
             self._call_with_rotation(result, repeat_call)
-        columns = self._align_columns(result)
+        columns = self.align_columns(result)
         row_count = self._count_probed_rows(result) if self.is_enabled else 0
         if row_count < 2 or not (names := self._select_probed_columns(result, row_count)):
             return columns
@@ -93,14 +93,14 @@ class OrderProbe:
         del shared
 
         def sample_call(indexes: np.ndarray) -> Samples:
-            return sample_columns(self._align_columns(repeat_call(indexes)))
+            return sample_columns(self.align_columns(repeat_call(indexes)))
 
         try:
             result = repeat_call(np.arange(row_count)) if is_partial else result
             result = result._replace(columns=_copy_columns(result.columns))
-            original = sample_columns(self._align_columns(result) if is_partial else columns)
+            original = sample_columns(self.align_columns(result) if is_partial else columns)
             rotated = sample_columns(
-                self._align_columns(self._call_with_rotation(result, repeat_call))
+                self.align_columns(self._call_with_rotation(result, repeat_call))
             )
             moved_names = [n for n in names if _is_reordered(n, original, rotated, sample_call)]
         except RowOrderError:
@@ -143,7 +143,7 @@ class OrderProbe:
             )
         return rotated
 
-    def _align_columns(self, result: BatchResult) -> Columns:
+    def align_columns(self, result: BatchResult) -> Columns:
         columns = result.columns
         if names := list(filter(self._follows_index.get, result.index_orders)):
             orders = {name: result.index_orders[name] for name in names}

@@ -104,17 +104,24 @@ class ReusedFileGuard:
 
     def record_batch(self, columns: Columns, segments: Iterable[Segment]) -> None:
         """Call `record_output` for each row of `columns`, which are those of `segments`."""
-        if not (self._written_paths or self._truncated_paths):
+        if not (path_columns := self.list_path_columns(columns)):
             return
         segments = list(segments)
-        for name, column in columns.items():
-            if column.dtype.kind not in "OU" or not column.size:
-                continue
-            values = column.reshape(len(column), -1)[:, 0].tolist()
-            if any(map(self._has_written, _list_paths(values))):
-                sources = (segment for segment in segments for _ in range(segment.row_count))
-                for value, segment in zip(values, sources, strict=False):
-                    self.record_output({name: value}, segment.input_id, segment.attempt_id)
+        for name, values in path_columns:
+            sources = (segment for segment in segments for _ in range(segment.row_count))
+            for value, segment in zip(values, sources, strict=False):
+                self.record_output({name: value}, segment.input_id, segment.attempt_id)
+
+    def list_path_columns(self, columns: Columns) -> list[tuple[str, list[Any]]]:
+        """Return the name and the values of each column that names a file just written."""
+        if not (self._written_paths or self._truncated_paths):
+            return []
+        candidates = (
+            (name, column.reshape(len(column), -1)[:, 0].tolist())
+            for name, column in columns.items()
+            if column.dtype.kind in "OU" and column.size
+        )
+        return [item for item in candidates if any(map(self._has_written, _list_paths(item[1])))]
 
     def _has_written(self, text: str) -> bool:
         if self._truncated_paths and self._truncated_paths.take_path(text):
