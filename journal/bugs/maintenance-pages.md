@@ -17,3 +17,5 @@ of a table or of one alternative in braces. Checking those would add a request t
 **Cost.** Up to three more requests for each listing of 32 or more objects at a custom endpoint. An HTML object of a server without ETags is refused.
 
 **Test.** `tests/storage/test_maintenance_pages.py`.
+
+A second independent test ended a listing at 1,000 of 2,100 objects with pages for three of its requests. One of them made the service seem unsorted. An empty answer to that question is now an error that is retried.

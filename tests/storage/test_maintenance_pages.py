@@ -35,7 +35,9 @@ def build_listing(query):
     return f"<ListBucketResult>{body}</ListBucketResult>".encode()
 
 
-@pytest.mark.parametrize("page_indexes", [[], [1], [2], [3], [1, 2, 3], range(1, 7)], ids=str)
+@pytest.mark.parametrize(
+    "page_indexes", [[], [1], [2], [3], [1, 2, 3], [1, 3, 4], range(1, 7)], ids=str
+)
 def test_page_does_not_end_a_listing(start_bucket, page_indexes):
     queries = []
 

@@ -254,7 +254,11 @@ class ObjectStore:
             return False
         offset, *expected_keys = keys[len(keys) // 2 :]
         later_keys = (info.path for info in self._request_keys(directory, offset))
-        return list(islice(filter(offset.__ne__, later_keys), len(expected_keys))) == expected_keys
+        actual_keys = list(islice(filter(offset.__ne__, later_keys), len(expected_keys)))
+        if not actual_keys:  # `obstore` takes a gateway's page for an empty listing.
+            uri = f"{self._bucket.uri}/{directory}"
+            raise UnexpectedResponseError(f"cannot list {uri}: its objects have vanished")
+        return actual_keys == expected_keys
 
     def _request_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
         order = ListingOrder()
