@@ -58,6 +58,9 @@ An independent test of this change found five more bugs, which are fixed:
 - The held inputs of a watching job counted as its demand, so its priority took both workers of a batch job again and again. They no longer count while it has or awaits a loan.
 - A worker that had failed in an outage got no share for 4 minutes, so the other two tied. It now votes as soon as ballots differ.
 
+A further test found that a job without rows could still keep a later first job from committing. A job that has lent a worker since its last commit now borrows first.
+A worker also started its newest replay first, so the votes that a loan was made for starved (`tests/worker/test_replay_order.py`). The three later jobs now end after 50 to 145 s; they had no commit after 275 s.
+
 **Open.** Empty outputs under a single share have two voters, so two differing workers can confirm each other. Hashes select them, so that they rarely share a host.
 A majority of 7 would run each input three more times instead of once, in a stage that makes one call at a time.
 

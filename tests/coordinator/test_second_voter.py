@@ -192,3 +192,14 @@ def test_two_differing_workers_of_five_confirm_no_empty_output():
     cluster.run_workers(ROW_TIMEOUT_S + 60)
 
     assert not cluster.table.outputs
+
+
+def test_job_that_has_lent_a_worker_borrows_before_an_earlier_job():
+    cluster = start_job_beside_another()
+    cluster.machine._queue.jobs["other"].record_loan(cluster.time_s)
+
+    for open_job in cluster.machine._open_jobs.values():
+        open_job.run.count_missing_voters = lambda: {0: 1}
+    cluster.run_workers(3)
+
+    assert [key for key in "xa" if cluster.take_messages(key, control.LeaveRun)] == ["x"]

@@ -621,7 +621,8 @@ class Coordinator:
         """A job takes no voter of an earlier one, so the first of them always finishes its vote."""
         recovering_ids = {job.job_id for job in jobs if self._is_recovering_from_loan(job)}
         served_ids = set(allocation.values())
-        for job in sorted(jobs, key=lambda job: -job.effective_priority):
+        # A job that has lent since its last commit borrows first, or others could starve it.
+        for job in sorted(jobs, key=lambda job: (-job.effective_priority, not job.loan_count)):
             run = open_job.run if (open_job := self._open_jobs.get(job.job_id)) else None
             if run is None or not (counts := run.count_missing_voters()):
                 continue

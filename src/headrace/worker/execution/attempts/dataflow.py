@@ -325,6 +325,8 @@ class Dataflow:
             ):
                 segment.is_suspect = True
                 suspects.extend([segment])
+            elif attempt.role in REPLAY_ROLES and not segment.path:  # Older ones must not starve.
+                self.queues[stage_index].insert_after([segment], self._is_check)
             elif attempt.role == "canary" or (attempt.role != "ordinary" and not segment.path):
                 # Retries can fill a queue far beyond its window, so all of a canary precedes them.
                 self.queues[stage_index].insert_after([segment], self.is_canary)
@@ -569,6 +571,10 @@ class Dataflow:
     def _is_replay(self, attempt_id: int) -> bool:
         attempt = self.attempts.get(attempt_id) if attempt_id in self.expedited_ids else None
         return attempt is not None and attempt.role in REPLAY_ROLES
+
+    def _is_check(self, segment: Segment) -> bool:
+        attempt = self.attempts.get(segment.attempt_id)
+        return attempt is not None and attempt.role in CANARY_ROLES
 
     def _is_expedited(self, segment: Segment) -> bool:
         return segment.attempt_id in self.expedited_ids
