@@ -34,6 +34,13 @@ The first version let `_align_offset` wait for that stream's next restart, which
 
 **Test.** `tests/media/test_lost_recordings.py`.
 
+## Regressions of these fixes
+
+An independent test of late changes found both. `tests/media/test_lost_recordings.py` has a test for each.
+
+- A valid M2TS file with consecutive audio tracks got a `MediaError`. Its PMT declares private data, so a PID without packets in the gap had no kind and seemed absent. The selected PID now counts with any type.
+- The only picture of a first recording moved to that recording's end, because the demuxer holds it until the next video packet. A packet that is stored before another stream's last packet no longer joins that stream's next restart. 216 joins without still pictures give the same row counts and first and last times as before.
+
 ## Still open
 
 See `tests/known_issues/test_mpeg_recordings.py`.
@@ -41,3 +48,4 @@ See `tests/known_issues/test_mpeg_recordings.py`.
 - A recording that has only another track of its neighbor. Its packets are those of one recording whose selected track ends or pauses, apart from the clock, which a single broadcast can restart too.
 - MPEG-PS with another stream id and a clock that continues or jumps ahead. One recording with a pause and two sparse tracks has the same packets. The first version counted a jump of over 10 s as a join, which would refuse such a file.
 - Audio in only a middle recording, beyond what FFmpeg probes at both ends. The file appears to have no audio. Finding it takes a read of every silent file in full, which was not tried.
+- Recordings of 1, 4 and 1 s, where a track of the middle one starts 2 s late, end at 8.9 s instead of 6 s (`tests/known_issues/test_mpeg_recordings.py`). That track has no step back at the first join, so `_align_offset` apparently takes its restart at the second. No fix was tried.

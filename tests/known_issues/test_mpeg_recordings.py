@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from headrace.errors import MediaError
+from headrace.media.video import VideoDecoder
 from tests.media.test_last_packets import list_frames, list_packet_ranges
 from tests.media.test_lost_recordings import DURATION_S, encode_tracks, list_audio_times
 from tests.support.media_files import build_noise, encode_video
@@ -56,3 +57,13 @@ def test_audio_after_a_very_short_silent_recording_starts_with_its_frames():
     data = silent + encode_tracks("vob", "mp2", "mpeg2video")
 
     assert list_audio_times(data)[0] == pytest.approx(0.4, abs=0.1)
+
+
+@pytest.mark.xfail(reason="the late start looks like a gap", strict=True, raises=AssertionError)
+def test_late_track_of_a_short_middle_recording_shifts_no_frames():
+    outer = encode_tracks("mpegts", "mpeg2video", "mp2", ranges_s=((0,), (0,)))
+    middle = encode_tracks("mpegts", "mpeg2video", "mp2", ranges_s=(range(DURATION_S), (2, 3)))
+
+    *_, last_row = VideoDecoder()({"data": outer + middle + outer})
+
+    assert last_row["timestamp_s"] == pytest.approx(DURATION_S + 2, abs=0.5)

@@ -152,3 +152,28 @@ def test_audio_of_a_short_recording_stays_before_a_silent_one(frame_count):
     data = first + encode_video(build_noise(50), **options)
 
     assert list_audio_times(data) == list_audio_times(first)
+
+
+def test_m2ts_with_alternating_private_audio_tracks_is_decoded():
+    file = io.BytesIO()
+    with open_output(file, "mpegts", {"mpegts_m2ts_mode": "1"}) as container:
+        streams = [add_stream(container, codec) for codec in ("mpeg2video", "mp2", "mp2")]
+        # The first audio track pauses while the second one has packets.
+        ranges_s = (range(8), (0, 1, 7), range(3, 7))
+        for index, picture in enumerate(build_noise(200)):
+            for stream in streams:
+                packets = stream.encode(build_frame(stream, index, picture))
+                if index // 25 in ranges_s[stream.index]:
+                    container.mux(packets)
+
+    assert list_audio_times(file.getvalue())
+
+
+def test_still_picture_of_the_first_recording_keeps_its_timestamp():
+    options = {"container_format": "mpegts", "codec": "mpeg2video", "audio_s": DURATION_S}
+    data = encode_video(build_noise(1), **options)
+    data += encode_video(build_noise(25 * DURATION_S), **options)
+
+    first_row, *_ = VideoDecoder()({"data": data})
+
+    assert first_row["timestamp_s"] == pytest.approx(0, abs=0.1)

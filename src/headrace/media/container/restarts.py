@@ -29,6 +29,7 @@ class StreamTimeline:
     Attributes:
         restart_count: The restarts of the file that the stream has passed.
         gap_s: The last gap, unless a step back followed it.
+        byte_offset: The file offset of the last packet that has both an offset and a DTS.
     """
 
     restart_count: int = 0
@@ -36,6 +37,7 @@ class StreamTimeline:
     start_s: float = -math.inf
     end_s: float = -math.inf
     gap_s: float = 0.0
+    byte_offset: int = 0
     _recording_start_s: float = math.inf
     _last_step_s: float = 0.0
     _reversible_s: float = 0.0
@@ -181,6 +183,7 @@ def _pair_with_offsets(
                     offset_s = max(offset_s, timeline.end_s - declared_s)
                 timeline.restart_clock(declared_s, offset_s)
             timeline.advance_clock(declared_s, (packet.duration or 0) * tick_s)
+            timeline.byte_offset = packet.pos or timeline.byte_offset
             file_end_s = max(file_end_s, timeline.end_s)
         else:
             # In MPEG-PS, only the first packet that starts in a PES packet has timestamps.
@@ -206,6 +209,8 @@ def _find_recording(
         for index, timeline in timelines.items()
         if timeline.restart_count == leader.restart_count
         and first_s + leader.offset_s < timeline.start_s - MAX_JITTER_S
+        # The demuxer holds a still picture until the next recording, but it is stored earlier.
+        and (first_packet.pos is None or first_packet.pos >= timeline.byte_offset)
     }
     packet_counts: collections.Counter[int] = collections.Counter()
     for packet in itertools.islice(packets, MAX_LOOKAHEAD_PACKETS if pending else 0):

@@ -81,11 +81,12 @@ class RecordingTracker:
         file, stream_id = self._source.file, self._source.stream.id
         # Both ends of the gap belong to the recordings that have the stream.
         data = read_at(file, start + (end - start) // 4, min((end - start) // 2, _SEARCH_BYTES))
-        programs = _read_programs(data, self._kind)
+        programs = _read_programs(data, self._kind, stream_id)
         if not any(programs.values()) or any(stream_id in (ids or ()) for ids in programs.values()):
             return False
         size_bytes = min(start, _SEARCH_BYTES)
-        earlier_programs = _read_programs(read_at(file, start - size_bytes, size_bytes), self._kind)
+        earlier_data = read_at(file, start - size_bytes, size_bytes)
+        earlier_programs = _read_programs(earlier_data, self._kind, stream_id)
         numbers = [number for number, ids in earlier_programs.items() if stream_id in (ids or ())]
         # The other programs of a multiplex say nothing about that of the stream.
         id_sets = [programs[number] for number in numbers if number in programs]
@@ -110,11 +111,18 @@ def _merge_ids(id_sets: list[set[int] | None]) -> set[int]:
     return set().union(*filter(None, id_sets))
 
 
-def _read_programs(data: bytes, kind: str) -> dict[int, set[int] | None]:
-    """Return the PIDs of the `kind` streams by program number, or None if `data` lacks its PMT."""
+def _read_programs(data: bytes, kind: str, stream_id: int) -> dict[int, set[int] | None]:
+    """Return the PIDs of the `kind` streams by program number, or None if `data` lacks its PMT.
+
+    `stream_id` counts with any type: M2TS may declare private data, whose type only packets show.
+    """
     with av.logging.Capture(), suppress(av.FFmpegError), open_transport_stream(data) as container:
         return {
-            program.id: {stream.id for stream in program.streams if stream.type == kind}
+            program.id: {
+                stream.id
+                for stream in program.streams
+                if stream.type == kind or stream.id == stream_id
+            }
             if program.streams
             else None
             for program in container.programs
