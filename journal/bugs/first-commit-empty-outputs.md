@@ -45,3 +45,8 @@ A differing worker can still [write a new table alone](first-commit-check.md). T
 | Serve other jobs | A fix is possible: each first job with one worker would have to take a second from another job, which drains it and loads both models again |
 
 **Test.** `test_differing_worker_commits_no_empty_output_after_an_input_without_rows` and the five tests after it in `tests/coordinator/test_first_commit.py`.
+
+## Model loads under a single share
+
+An independent test counted 27 loads for 20 inputs in `map(f).flat_map(Model, max_concurrency=1)` on four workers, while a table had no row. It is open, and the code before the second voters has 28 for 26.
+Giving all votes the same voter for that stage changed nothing: 27 loads in each of two runs. So the moves of the share are probably not the cause, which is untraced. See `tests/known_issues/test_empty_table_loads.py`.
