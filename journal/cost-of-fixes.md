@@ -60,3 +60,17 @@ Its worst run and its bytes suggest a cost of the first job's comparison, in whi
 Neither shows a cost. The archive's jobs take 34 to 39 s, so their start and end dominate. Neither has `max_concurrency`, several jobs or empty outputs, whose [costs](bugs/first-commit-only-voter.md) are [elsewhere](bugs/first-commit-empty-outputs.md).
 
 `dirty`, release ab58ba4 against f601a58 in the same way, had efficiencies of 0.456, 0.561 and 0.628 against 0.471, 0.619 and 0.614, and tails of 16, 10 and 10 s against 14, 6 and 11 s. The host was contended in the first three of those six runs.
+
+## After the second voters, the checks of reused files and the joins of MPEG
+
+ccc255a against 3805ab1, with the same commands and three new seeds. No run had a violation.
+
+| | ccc255a | 3805ab1 |
+|---|---|---|
+| `weekly`, efficiency | 0.921, 0.930, 0.959 | 0.937, 0.949, 0.896 |
+| Archive, efficiency | 0.756, 0.681, 0.756 | 0.716, 0.667, 0.755 |
+| Archive, bytes read per byte stored | 1.21, 1.18, 1.25 | 1.27, 1.24, 1.24 |
+| Seconds that the cores waited for the host | 14, 6, 0 | 7, 0, 92 |
+
+An earlier comparison with 3bc7b58 ran on a contended host, with waits of 166 to 214 s in five of six runs. `weekly` had 0.864, 0.807 and 0.794 against 0.826, 0.837 and 0.933, and the archive 0.691, 0.650 and 0.661 against 0.674, 0.664 and 0.707.
+The ranges overlap in both, so neither shows a cost nor excludes one of a few percent. Jobs without rows, or with one worker beside others, [pay more](bugs/first-commit-only-voter.md#no-timeout-replaces-a-voter).
