@@ -67,3 +67,6 @@ A majority of 7 would run each input three more times instead of once, in a stag
 **Cost.** Until its first row, a job with one worker borrows another again and again, which may leave the lender without any for minutes. On two workers, small first jobs beside a job with inputs of 30 s took 14 to 77 s instead of 4 s, and that job committed 17 of 40 inputs in 207 s instead of all.
 
 **Test.** `tests/coordinator/test_second_voter.py`.
+
+**Open regression.** On overloaded cores, the last independent test saw a later first job without a commit for 280 to 503 s beside a batch job without rows, in 4 of 4 runs.
+The likely cause is that a worker which is borrowed again during its move counts as no loan. No fix was tried. The last test of that file shows this cause.

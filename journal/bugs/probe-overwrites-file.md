@@ -11,3 +11,6 @@
 **Cost.** One more call for each probed batch of such a stage. A file that [is not noticed](reused-file.md), or an object in a bucket, is still overwritten.
 
 **Test.** `test_order_probe_leaves_the_file_of_a_batch_in_its_order`.
+
+**Open.** The last independent test got wrong rows from a stage that renames onto the file (3 of 3 jobs), and when the restoring call failed (5 of 12). No fix was tried.
+Observing renames, and failing the batch with that call, should close both. The file's last test shows them.

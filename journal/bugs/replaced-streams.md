@@ -49,3 +49,5 @@ See `tests/known_issues/test_mpeg_recordings.py`.
 - MPEG-PS with another stream id and a clock that continues or jumps ahead. One recording with a pause and two sparse tracks has the same packets. The first version counted a jump of over 10 s as a join, which would refuse such a file.
 - Audio in only a middle recording, beyond what FFmpeg probes at both ends. The file appears to have no audio. Finding it takes a read of every silent file in full, which was not tried.
 - Recordings of 1, 4 and 1 s, where a track of the middle one starts 2 s late, end at 8.9 s instead of 6 s (`tests/known_issues/test_mpeg_recordings.py`). That track has no step back at the first join, so `_align_offset` apparently takes its restart at the second. No fix was tried.
+
+**Open.** Joins of recordings with a single picture can have frames that are seconds early, or lose audio. For a picture, a silent video and a picture in MPEG-2, the repair of the still picture's timestamp made that worse. No fix was tried, and no test shows it.

@@ -203,3 +203,18 @@ def test_job_that_has_lent_a_worker_borrows_before_an_earlier_job():
     cluster.run_workers(3)
 
     assert [key for key in "xa" if cluster.take_messages(key, control.LeaveRun)] == ["x"]
+
+
+@pytest.mark.xfail(reason="a moving worker counts as free", raises=AssertionError)
+def test_worker_that_is_borrowed_during_its_return_counts_as_a_loan():
+    cluster = Cluster().start_first_job("ab")
+    cluster.submit_job("other", table_uri="/other")
+    cluster.run_workers(3)
+    [worker_id] = [key for key in "ab" if cluster.take_messages(key, control.LeaveRun)]
+
+    cluster.machine._open_jobs[RUN_ID].run.count_missing_voters = lambda: {0: 1}
+    cluster.run_workers(2)
+    cluster.send_message(worker_id, control.Register(cluster.specs[worker_id], None, BitMap()))
+    cluster.run_workers(2)
+
+    assert cluster.machine._queue.jobs["other"].loan_count

@@ -194,3 +194,28 @@ def test_order_probe_leaves_a_file_that_rows_name_by_a_key(tmp_path):
     for row in DeltaTable(tmp_path / "table").to_pyarrow_dataset().to_table().to_pylist():
         items = json.loads((tmp_path / f"batch-{row['key']}").read_text())
         assert items[row["offset"]] == row["item"]
+
+
+@pytest.mark.xfail(reason="the file is not restored", raises=AssertionError)
+@pytest.mark.parametrize("variant", ["rename", "error"])
+def test_order_probe_leaves_a_file_that_is_renamed_or_whose_last_call_fails(tmp_path, variant):
+    first_orders = {}
+
+    def save_batch(batch):
+        items = batch["item"].tolist()
+        path = tmp_path / f"batch-{min(items)}"
+        is_restoring = first_orders.setdefault(path, items) == items and path.exists()
+        if variant == "rename":
+            (temporary_path := tmp_path / uuid.uuid4().hex).write_text(json.dumps(items))
+            temporary_path.replace(path)
+        elif is_restoring:
+            raise ConnectionError
+        else:
+            path.write_text(json.dumps(items))
+        return {"path": [str(path)] * len(items), "offset": list(range(len(items))), "item": items}
+
+    rows = hr.from_items(range(200)).map_batches(save_batch, batch_size=20)
+    rows.write_delta(tmp_path / "table").run(memory="1GiB", cpus=2)
+
+    for row in DeltaTable(tmp_path / "table").to_pyarrow_dataset().to_table().to_pylist():
+        assert json.loads(Path(row["path"]).read_text())[row["offset"]] == row["item"]
